@@ -16,6 +16,7 @@ import dev.candor.cli.request.GetCommand;
 import dev.candor.cli.request.PurgeCommand;
 import dev.candor.cli.request.PutCommand;
 import dev.candor.cli.request.StatusCommand;
+import dev.candor.cli.store.ShardCommand;
 import dev.candor.cli.store.StoreCommand;
 import dev.candor.cli.support.Converters;
 import dev.candor.cli.support.Failures;
@@ -52,6 +53,7 @@ public final class Main {
           new Subcommand("config", () -> new ConfigCommand()),
           new Subcommand("certs", () -> new CertsCommand()),
           new Subcommand("store", () -> new StoreCommand()),
+          new Subcommand("shard", () -> new ShardCommand()),
           new Subcommand("postgres", () -> new PostgresCommand()),
           new Subcommand("demo", () -> new DemoCommand()),
           new Subcommand("bench", () -> new BenchCommand()),

@@ -58,6 +58,16 @@ public final class ClusterCommand {
     directory.openControl().startNode(node);
   }
 
+  @Command(
+      name = "replace",
+      description = "Move an origin to new ports and an empty directory, while its shard serves.")
+  void replaceOrigin(
+      @Parameters(paramLabel = "NODE", description = "An origin's name from cluster.json.")
+          String node,
+      @Mixin DataDirectoryOption directory) {
+    directory.openControl().replaceOrigin(node);
+  }
+
   @Command(name = "pause", description = "Suspend a node with SIGSTOP.")
   void pauseNode(
       @Parameters(paramLabel = "NODE", description = NODE_HELP) String node,

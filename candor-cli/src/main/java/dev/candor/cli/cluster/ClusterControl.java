@@ -51,6 +51,11 @@ public final class ClusterControl {
     sendRequest("start", name);
   }
 
+  /** Returns once another process, on new ports and an empty directory, has the origin's place. */
+  public void replaceOrigin(String name) {
+    sendRequest("replace", name);
+  }
+
   public void pauseNode(String name) {
     sendRequest("pause", name);
   }

@@ -30,6 +30,7 @@ public final class ClusterLauncher implements AutoCloseable {
       ClusterDirectory directory = resources.push(new ClusterDirectory(options));
       PortReservation ports = resources.push(directory.reservePorts());
       ClusterPlan plan = new ClusterPlan(options, ports);
+      OriginReplacer replacer = resources.push(new OriginReplacer(options, plan));
       ClusterStores stores =
           new ClusterStores(plan, options.getDataDirectory(), directory.readLayout());
       ClusterId clusterId = stores.selectClusterId(plan.checkUserSettings());
@@ -44,12 +45,14 @@ public final class ClusterLauncher implements AutoCloseable {
           new LinkFaults(options.getDataDirectory(), plan.getNodes(), options.roundTrip);
       Supervisor supervisor = resources.push(new Supervisor(plan.createProcessSpecs()));
       supervisor.startAll();
+      replacer.start(supervisor, links, clusterId);
       supervisor.awaitReady(options.edgesPerRegion, READY_TIMEOUT);
 
       Runnable writeManifest =
           () -> directory.writeManifest(() -> plan.createManifest(clusterId, supervisor));
       resources.push(
-          new ControlServer(options.getDataDirectory(), supervisor, links, writeManifest));
+          new ControlServer(
+              options.getDataDirectory(), supervisor, links, replacer, writeManifest));
       supervisor.setExitListener(
           process -> {
             writeManifest.run();

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,14 @@ final class ClusterPlan {
   private static final String DEFAULTS_FILE = "defaults.yaml";
   private static final String TOPOLOGY_FILE = "topology.yaml";
 
-  /** One node; {@code shard} and {@code replica} are null for an edge. */
+  /**
+   * One node; {@code shard} and {@code replica} are null for an edge.
+   *
+   * @param processName names its process, log and data directory; its name, until it is replaced
+   */
   record Node(
       String name,
+      String processName,
       String region,
       int meshPort,
       @Nullable Integer shard,
@@ -66,6 +72,7 @@ final class ClusterPlan {
         nodes.add(
             new Node(
                 name,
+                name,
                 "region-" + shard % options.originRegionCount,
                 ports.getMeshPort(nodes.size()),
                 shard,
@@ -78,6 +85,7 @@ final class ClusterPlan {
       for (int edge = 0; edge < options.edgesPerRegion; edge++) {
         nodes.add(
             new Node(
+                "edge-" + region + "-" + edge,
                 "edge-" + region + "-" + edge,
                 "region-" + region,
                 ports.getMeshPort(nodes.size()),
@@ -94,6 +102,46 @@ final class ClusterPlan {
 
   List<Node> listOrigins() {
     return replicasByShard.stream().flatMap(List::stream).toList();
+  }
+
+  /** Puts {@code successor} in the place of the origin with its name. */
+  synchronized void replaceOrigin(Node successor) {
+    UnaryOperator<Node> replace = node -> node.name().equals(successor.name()) ? successor : node;
+    nodes.replaceAll(replace);
+    replicasByShard.forEach(replicas -> replicas.replaceAll(replace));
+  }
+
+  /** Gives every node that starts from now on the current {@code shards}. */
+  void completeSuccession(Node successor, ClusterId clusterId) throws IOException {
+    replaceOrigin(successor);
+    Files.writeString(getTopologyFile(), formatTopology(clusterId));
+    Files.writeString(getSuccessorFile(successor), "{}\n");
+  }
+
+  private Path getSuccessorFile(Node successor) {
+    return directory.resolve(successor.processName() + ".yaml");
+  }
+
+  /**
+   * Returns the process of an origin that joins in the place of another, and writes its own {@code
+   * shards}.
+   */
+  ProcessSpec prepareSuccessor(Node successor) throws IOException {
+    String shards =
+        replicasByShard.stream()
+            .map(
+                replicas ->
+                    formatAddresses(
+                        replicas.stream()
+                            .map(node -> node.name().equals(successor.name()) ? successor : node)))
+            .toList()
+            .toString();
+    Path file = Files.writeString(getSuccessorFile(successor), "shards: " + shards + "\n");
+    ProcessSpec spec = createOriginSpec(successor);
+    List<String> arguments =
+        Stream.concat(spec.arguments().stream(), Stream.of("--join", "--override=" + file))
+            .toList();
+    return new ProcessSpec(spec.nodeNames(), spec.javaOptions(), arguments, spec.logFile());
   }
 
   Path getTopologyFile() {
@@ -142,24 +190,7 @@ final class ClusterPlan {
   List<ProcessSpec> createProcessSpecs() {
 
     List<ProcessSpec> specs = new ArrayList<>();
-    for (Node origin : listOrigins()) {
-      List<String> arguments =
-          new ArrayList<>(
-              List.of(
-                  "origin",
-                  "--shard=" + origin.shard(),
-                  "--replica=" + origin.replica(),
-                  "--data-dir=" + directory.resolve(origin.name())));
-      if (options.fillLogs) {
-        arguments.add("--fill-log=" + directory.resolve(origin.name() + ".fills.jsonl"));
-      }
-      specs.add(
-          createSpec(
-              List.of(origin),
-              createJavaOptions(
-                  options.originHeap, MAX_ORIGIN_HEAP_BYTES, 1, options.originJavaOptions),
-              arguments));
-    }
+    listOrigins().forEach(origin -> specs.add(createOriginSpec(origin)));
     for (List<Node> edges : edgesByRegion) {
       for (int first = 0; first < edges.size(); first += options.edgesPerProcess) {
         List<Node> hosted =
@@ -178,9 +209,28 @@ final class ClusterPlan {
     return specs;
   }
 
-  ClusterManifest createManifest(ClusterId clusterId, Supervisor supervisor) {
+  private ProcessSpec createOriginSpec(Node origin) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "origin",
+                "--shard=" + origin.shard(),
+                "--replica=" + origin.replica(),
+                "--data-dir=" + directory.resolve(origin.processName())));
+    if (options.fillLogs) {
+      arguments.add("--fill-log=" + directory.resolve(origin.processName() + ".fills.jsonl"));
+    }
+    return createSpec(
+        List.of(origin),
+        createJavaOptions(options.originHeap, MAX_ORIGIN_HEAP_BYTES, 1, options.originJavaOptions),
+        arguments);
+  }
+
+  synchronized ClusterManifest createManifest(ClusterId clusterId, Supervisor supervisor) {
     var byRole =
-        nodes.stream().map(node -> describeNode(node, supervisor.getProcess(node.name()))).toList();
+        nodes.stream()
+            .map(node -> describeNode(node, supervisor.getProcess(node.processName())))
+            .toList();
     int originCount = options.shardCount * options.replicaCount;
     ClusterCredentials credentials = new ClusterCredentials(directory);
     return new ClusterManifest(
@@ -204,7 +254,7 @@ final class ClusterPlan {
         node.getAddress(0).toString(),
         process.getPid(),
         process.getState(node.name()),
-        node.shard() != null ? directory.resolve(node.name()).toString() : null,
+        node.shard() != null ? directory.resolve(node.processName()).toString() : null,
         process.getSpec().logFile().toString());
   }
 
@@ -243,10 +293,10 @@ final class ClusterPlan {
           "--override=" + new ClusterCredentials(directory).getConfigFile(first.getRole()));
     }
     return new ProcessSpec(
-        hosted.stream().map(Node::name).toList(),
+        hosted.stream().map(Node::processName).toList(),
         javaOptions,
         arguments,
-        directory.resolve("logs").resolve(first.name() + ".log"));
+        directory.resolve("logs").resolve(first.processName() + ".log"));
   }
 
   private static String formatAddresses(Stream<Node> nodes) {

@@ -29,7 +29,7 @@ final class ClusterStores {
     this.directory = directory;
     this.layout = layout;
     for (ClusterPlan.Node origin : plan.listOrigins()) {
-      StoreIdentity identity = StoreIdentity.read(directory.resolve(origin.name()));
+      StoreIdentity identity = StoreIdentity.read(directory.resolve(origin.processName()));
       if (identity.hasHistory()) {
         stores.add(new Store(origin, identity));
       }
@@ -66,7 +66,7 @@ final class ClusterStores {
                 .formatted(
                     origin.shard(),
                     directory,
-                    directory.resolve(origin.name()),
+                    directory.resolve(origin.processName()),
                     plan.getTopologyFile()));
         StoreBootstrap.initialize(createConfig(origin, clusterId));
       }
@@ -117,7 +117,7 @@ final class ClusterStores {
         .set("role", "origin", source)
         .set("origin.shard", String.valueOf(origin.shard()), source)
         .set("origin.replica", String.valueOf(origin.replica()), source)
-        .set("origin.data_dir", directory.resolve(origin.name()).toString(), source)
+        .set("origin.data_dir", directory.resolve(origin.processName()).toString(), source)
         .load();
   }
 }

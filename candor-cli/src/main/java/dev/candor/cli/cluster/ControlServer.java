@@ -35,16 +35,19 @@ public final class ControlServer implements AutoCloseable {
   private final Path file;
   private final Supervisor supervisor;
   private final @Nullable LinkFaults links;
+  private final @Nullable OriginReplacer replacer;
   private final Runnable changeListener;
 
   ControlServer(
       Path dataDirectory,
       Supervisor supervisor,
       @Nullable LinkFaults links,
+      @Nullable OriginReplacer replacer,
       Runnable changeListener)
       throws IOException {
     this.supervisor = supervisor;
     this.links = links;
+    this.replacer = replacer;
     this.changeListener = changeListener;
     file = dataDirectory.resolve(FILE_NAME);
     ClusterCredentials.writeSecret(file, listener.getLocalPort() + "\n" + token + "\n");
@@ -53,7 +56,7 @@ public final class ControlServer implements AutoCloseable {
 
   /** Starts a server that controls processes, but not links. */
   public static ControlServer start(Path dataDirectory, Supervisor supervisor) throws IOException {
-    return new ControlServer(dataDirectory, supervisor, null, () -> {});
+    return new ControlServer(dataDirectory, supervisor, null, null, () -> {});
   }
 
   @Override
@@ -108,6 +111,12 @@ public final class ControlServer implements AutoCloseable {
       case "start" -> supervisor.startNode(arguments[1]);
       case "pause" -> supervisor.pauseNode(arguments[1]);
       case "resume" -> supervisor.resumeNode(arguments[1]);
+      case "replace" -> {
+        if (replacer == null) {
+          throw new CommandException("origins can be replaced only under 'candor cluster up'");
+        }
+        replacer.replaceOrigin(arguments[1]);
+      }
       default -> changeLinks(arguments);
     }
   }

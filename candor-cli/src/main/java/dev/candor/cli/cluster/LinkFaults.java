@@ -20,9 +20,16 @@ final class LinkFaults {
   private final List<LinkTable.Link> links = new ArrayList<>();
 
   LinkFaults(Path dataDirectory, List<ClusterPlan.Node> nodes, Duration roundTrip) {
-    this.nodes = nodes;
+    this.nodes = new ArrayList<>(nodes);
     file = dataDirectory.resolve(LinkTable.FILE_NAME);
     interRegionDelayNanos = roundTrip.toNanos() / 2;
+    writeTable();
+  }
+
+  /** Gives a further origin the links of its region. */
+  synchronized void addOrigin(ClusterPlan.Node origin) {
+    nodes.removeIf(node -> node.meshPort() == origin.meshPort());
+    nodes.addFirst(origin);
     writeTable();
   }
 

@@ -36,21 +36,16 @@ public final class NodeProcess {
 
   NodeProcess(ProcessSpec spec, boolean isFirstStart) throws IOException {
     this.spec = spec;
-    List<String> command = new ArrayList<>();
-    command.add(
-        Objects.requireNonNull(
-            System.getProperty("candor.launcher"),
-            "the system property candor.launcher must name bin/candor"));
-    command.addAll(spec.arguments());
+    List<String> command = new ArrayList<>(spec.arguments());
     command.add("--supervised");
     if (isFirstStart) {
       command.add("--first-start");
     }
     Files.createDirectories(Objects.requireNonNull(spec.logFile().toAbsolutePath().getParent()));
     ProcessBuilder builder =
-        new ProcessBuilder(command)
+        createBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(spec.logFile().toFile()));
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+
     builder
         .environment()
         .merge(
@@ -59,6 +54,18 @@ public final class NodeProcess {
             (inherited, own) -> own + " " + inherited);
     process = builder.start();
     Thread.ofPlatform().daemon().name("output-" + getName()).start(this::readOutput);
+  }
+
+  /** Prepares {@code candor} with {@code arguments}, on this JVM's release. */
+  static ProcessBuilder createBuilder(List<String> arguments) {
+    String launcher =
+        Objects.requireNonNull(
+            System.getProperty("candor.launcher"),
+            "the system property candor.launcher must name bin/candor");
+    ProcessBuilder builder =
+        new ProcessBuilder(Stream.concat(Stream.of(launcher), arguments.stream()).toList());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
   }
 
   public long getPid() {

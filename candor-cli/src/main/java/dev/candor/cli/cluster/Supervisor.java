@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -28,11 +29,12 @@ public final class Supervisor implements AutoCloseable {
 
   private final List<ProcessSpec> specs;
   private final Map<String, NodeProcess> processesByNode = new ConcurrentHashMap<>();
+  private final Map<String, String> aliases = new ConcurrentHashMap<>();
   private volatile Consumer<NodeProcess> exitListener = _ -> {};
   private boolean closed;
 
   public Supervisor(List<ProcessSpec> specs) {
-    this.specs = List.copyOf(specs);
+    this.specs = new CopyOnWriteArrayList<>(specs);
   }
 
   /**
@@ -80,7 +82,7 @@ public final class Supervisor implements AutoCloseable {
   }
 
   public NodeProcess getProcess(String nodeName) {
-    NodeProcess process = processesByNode.get(nodeName);
+    NodeProcess process = processesByNode.get(aliases.getOrDefault(nodeName, nodeName));
     if (process == null) {
       throw new CommandException(ClusterManifest.describeUnknownNode(nodeName));
     }
@@ -146,6 +148,27 @@ public final class Supervisor implements AutoCloseable {
     }
     exitListener = _ -> {};
     stopProcesses(getProcesses(), SHUTDOWN_TIMEOUT_SECONDS);
+  }
+
+  /** Starts a further process unless it runs, and returns once it listens. */
+  void addProcess(ProcessSpec spec) throws IOException {
+    if (!specs.contains(spec)) {
+      specs.add(spec);
+    }
+    NodeProcess process = startProcess(spec);
+    var _ = sendRequest(process, SupervisorChannel.RELOAD_LINKS, "").join();
+    requireAlive(List.of(process));
+  }
+
+  /** Makes {@code alias} name the process of {@code nodeName}. */
+  void setAlias(String alias, String nodeName) {
+    aliases.put(alias, nodeName);
+  }
+
+  /** Drains {@code process}, and supervises it no more. */
+  void removeProcess(NodeProcess process) throws IOException {
+    stopProcesses(List.of(process), STOP_TIMEOUT_SECONDS);
+    specs.remove(process.getSpec());
   }
 
   void setExitListener(Consumer<NodeProcess> listener) {

@@ -44,6 +44,7 @@ final class NodeOptions {
           Map.entry("--admin-port", "listen.admin_port"),
           Map.entry("--shard", "origin.shard"),
           Map.entry("--replica", "origin.replica"),
+          Map.entry("--join", "origin.join"),
           Map.entry("--data-dir", "origin.data_dir"),
           Map.entry("--fill-log", "origin.fill_log"),
           Map.entry("--cache-size", "edge.cache_size"));
@@ -152,7 +153,11 @@ final class NodeOptions {
         Objects.requireNonNull(command).commandLine().getParseResult().matchedOptions()) {
       String setting = SETTINGS.get(option.longestName());
       if (setting != null) {
-        loader.set(setting, option.originalStringValues().getLast(), option.longestName());
+        String value =
+            option.typeInfo().isBoolean()
+                ? String.valueOf(option.<Boolean>getValue())
+                : option.originalStringValues().getLast();
+        loader.set(setting, value, option.longestName());
       }
     }
     for (Path file : overrideFiles) {

@@ -19,6 +19,7 @@ public final class OriginCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = options.loadConfig(null);
     if (options.node.isDevelopment
+        && !config.origin().join()
         && config.shards().get(config.origin().shard()).size() == 1
         && !StoreIdentity.read(config.origin().dataDir()).hasHistory()) {
       StoreBootstrap.initialize(config);

@@ -20,6 +20,12 @@ public final class OriginOptions {
   @Nullable String replica;
 
   @Option(
+      names = "--join",
+      description =
+          "On an empty directory, wait for 'candor shard add-replica' even if 'shards' lists no other replica.")
+  @Nullable Boolean join;
+
+  @Option(
       names = "--data-dir",
       paramLabel = "DIR",
       description = "The store's directory (default: candor-data).")

@@ -3,6 +3,7 @@ package dev.candor.cli.request;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.candor.cli.support.CommandException;
 import dev.candor.server.admin.Json;
+import dev.candor.server.origin.ReplicaAdmin;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -149,13 +150,17 @@ public final class AdminClient {
       }
       JsonNode document = Json.MAPPER.readTree(body);
       if (response.statusCode() / 100 != 2) {
-        throw new CommandException(
+        String message =
             response.uri()
                 + " answered "
                 + response.statusCode()
                 + ": "
                 + document.path("detail").asText()
-                + (response.statusCode() == 401 ? "; pass the admin token with --token-file" : ""));
+                + (response.statusCode() == 401 ? "; pass the admin token with --token-file" : "");
+        if (document.path("cause").asText().equals(ReplicaAdmin.NOT_MEMBER_CAUSE)) {
+          throw new IOException(message);
+        }
+        throw new CommandException(message);
       }
       return document;
     }

@@ -15,7 +15,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -78,6 +81,45 @@ public final class TargetOptions {
   @Option(names = "--json", description = "Print one JSON document.")
   boolean json;
 
+  public boolean namesLocalCluster() {
+    return urls.isEmpty() && dataDirectory != null;
+  }
+
+  /**
+   * Lists the admin URLs of origins, grouped by shard. Only {@code --data-dir} without {@code
+   * --node} can yield several groups.
+   *
+   * @param shard selects one group of a local cluster, unless it is null
+   */
+  public List<List<URI>> resolveOriginsByShard(@Nullable Integer shard) {
+    if (!urls.isEmpty() || dataDirectory == null) {
+      boolean hasUrl =
+          !urls.isEmpty() || nodeName != null || System.getenv("CANDOR_ADMIN_URL") != null;
+      int port = Ports.DEFAULT_ORIGIN_MESH_PORT + Ports.ADMIN_OFFSET;
+      return List.of(
+          hasUrl ? resolveUrls(Port.ADMIN) : List.of(URI.create("http://127.0.0.1:" + port)));
+    }
+    ClusterManifest manifest = ClusterManifest.read(dataDirectory);
+    if (nodeName != null) {
+      ConfigException.require(
+          manifest.getNode(nodeName).shard() != null, "--node", nodeName + " is no origin");
+      return List.of(resolveUrls(Port.ADMIN));
+    }
+    Map<Integer, List<ClusterManifest.Node>> originsByShard = new TreeMap<>();
+    manifest.origins().stream()
+        .filter(origin -> shard == null || shard.equals(origin.shard()))
+        .forEach(
+            origin ->
+                originsByShard
+                    .computeIfAbsent(Objects.requireNonNull(origin.shard()), _ -> new ArrayList<>())
+                    .add(origin));
+    ConfigException.require(
+        !originsByShard.isEmpty(), "--shard", "the cluster has no shard " + shard);
+    return originsByShard.values().stream()
+        .map(origins -> listRunningUrls(origins, Port.ADMIN))
+        .toList();
+  }
+
   /** Creates a client of the edges or of the origins. */
   CandorClient openClient(Port port) throws IOException {
     CandorClient.Builder builder = CandorClient.builder().timeout(timeout);
@@ -125,6 +167,10 @@ public final class TargetOptions {
         nodeName != null
             ? List.of(manifest.getNode(nodeName))
             : port == Port.ORIGIN ? manifest.origins() : manifest.edges();
+    return listRunningUrls(nodes, port);
+  }
+
+  private static List<URI> listRunningUrls(List<ClusterManifest.Node> nodes, Port port) {
     List<URI> running =
         nodes.stream()
             .filter(node -> node.state().equals("running"))

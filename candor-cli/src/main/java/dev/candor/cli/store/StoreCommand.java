@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.candor.cli.node.OriginOptions;
 import dev.candor.cli.request.AdminClient;
 import dev.candor.cli.request.TargetOptions;
-import dev.candor.cli.request.TargetOptions.Port;
 import dev.candor.cli.support.CommandException;
 import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigException;
@@ -71,10 +70,20 @@ public final class StoreCommand {
               paramLabel = "ID",
               description = "The directory's cluster, if that is another one.")
           @Nullable String formerId,
+      @Option(
+              names = "--reset-replicas",
+              description =
+                  "Make 'shards' the shard's replicas without a majority. Stop all former replicas first.")
+          boolean resetsReplicas,
       @Mixin StoreOptions options)
       throws IOException {
     NodeConfig config = options.loadConfig();
-    StoreBootstrap.adopt(config, formerId == null ? null : new ClusterId(formerId));
+    ClusterId formerClusterId = formerId == null ? null : new ClusterId(formerId);
+    if (resetsReplicas) {
+      StoreBootstrap.resetReplicas(config, formerClusterId);
+    } else {
+      StoreBootstrap.adopt(config, formerClusterId);
+    }
     System.out.printf(
         "%s is replica %d of shard %d in cluster %s%n",
         config.origin().dataDir(),
@@ -154,9 +163,23 @@ public final class StoreCommand {
         result, "Shard " + result.path("shard") + " serves its store as a new incarnation.");
   }
 
-  private static URI resolveOrigin(TargetOptions target) {
-    List<URI> urls = target.resolveUrls(Port.ADMIN);
-    ConfigException.require(urls.size() == 1, "", "name one origin, with --url or with --node");
+  /** Of a local cluster's replicas it takes the leader, which alone can accept some losses. */
+  private static URI resolveOrigin(TargetOptions target) throws IOException, InterruptedException {
+    List<List<URI>> shards = target.resolveOriginsByShard(null);
+    ConfigException.require(
+        shards.size() == 1 && (shards.getFirst().size() == 1 || target.namesLocalCluster()),
+        "",
+        "name one origin, with --url or with --node");
+    List<URI> urls = shards.getFirst();
+    AdminClient client = new AdminClient(target);
+    for (URI url : urls.subList(1, urls.size())) {
+      if (client
+          .sendRequest(HttpRequest.newBuilder(url.resolve("/status")))
+          .findPath("leader")
+          .asBoolean()) {
+        return url;
+      }
+    }
     return urls.getFirst();
   }
 }

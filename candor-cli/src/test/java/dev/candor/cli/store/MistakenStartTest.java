@@ -81,8 +81,13 @@ class MistakenStartTest {
     waitUntilAsserted(() -> assertThat(nodes.put(0, "/key", "later").statusCode()).isEqualTo(204));
     nodes.rebootHosts();
 
-    assertThatThrownBy(() -> nodes.startOrigin(0, "own", singleSettings))
-        .hasMessageContaining("replica count other than 1");
+    nodes.startOrigin(0, "own", singleSettings);
+    assertThat(nodes.put(0, "/key", "alone").statusCode()).isEqualTo(503);
+    assertThat(nodes.get(0, "/key").statusCode()).isEqualTo(503);
+
+    nodes.startOrigin(1, "second", replicaSettings);
+    nodes.startOrigin(2, "third", replicaSettings);
+    waitUntilAsserted(() -> assertThat(nodes.get(0, "/key").body()).isEqualTo("later"));
   }
 
   @Test

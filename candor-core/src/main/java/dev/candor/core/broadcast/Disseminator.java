@@ -49,6 +49,7 @@ public final class Disseminator implements StateMachine {
   private RenewalListener renewalListener = (_, _, _) -> {};
   private long memberRevision = Long.MIN_VALUE;
   private long treeRevision = Long.MIN_VALUE;
+  private long replicaChangeCount;
   private long nextRenewalNanos = Stamps.NONE;
   private long nextMaintenanceNanos = Stamps.NONE;
 
@@ -74,7 +75,8 @@ public final class Disseminator implements StateMachine {
         topology.seeds().stream().filter(seed -> !seed.equals(self.address())).toList();
     context =
         new EdgeContext(
-            new Topology(topology.origins(), otherSeeds, topology.placement()),
+            new Topology(
+                topology.replicas(), otherSeeds, topology.placement(), topology.purgePlacement()),
             network,
             clocks,
             sink,
@@ -349,6 +351,11 @@ public final class Disseminator implements StateMachine {
   }
 
   private void runMaintenance(long nowNanos) {
+    long changeCount = context.topology().replicas().getChangeCount();
+    if (changeCount != replicaChangeCount) {
+      replicaChangeCount = changeCount;
+      upstreams.requestUpdate();
+    }
     if (members.getRevision() != treeRevision && members.isJoined()) {
       followMembers(nowNanos);
     }

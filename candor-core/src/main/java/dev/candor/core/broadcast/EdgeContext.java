@@ -67,8 +67,7 @@ record EdgeContext(
 
   /** Returns the replica of {@code shard} that leads {@code epoch}. */
   Address getLeader(int shard, long epoch) {
-    List<Address> replicas = topology.origins().get(shard);
-    return replicas.get(Lineage.getReplicaIndex(epoch) % replicas.size());
+    return topology.getOrigin(shard, Lineage.getReplicaIndex(epoch));
   }
 
   long findHighestTick() {

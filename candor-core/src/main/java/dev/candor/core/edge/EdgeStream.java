@@ -12,6 +12,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.replication.ReplicaGossip;
 import dev.candor.core.status.OriginLog;
 import dev.candor.core.status.StatusMessage;
 import dev.candor.core.status.SummaryTree;
@@ -32,6 +33,7 @@ public final class EdgeStream implements StateMachine {
 
   private final PeerClocks clocks;
   private final Disseminator disseminator;
+  private final ReplicaGossip gossip;
   private final SummaryTree summaries;
   private final OriginLog originLog = new OriginLog();
   private final DeltaQueue deltas;
@@ -58,6 +60,7 @@ public final class EdgeStream implements StateMachine {
 
     members = new Members(List.of(self), List.of(), -1, false);
     clocks = new PeerClocks(self, network);
+    gossip = new ReplicaGossip(Role.EDGE, topology.replicas(), network);
     MemberView view =
         new MemberView() {
           @Override
@@ -89,7 +92,7 @@ public final class EdgeStream implements StateMachine {
 
   public static boolean isStreamMessage(Message message) {
     return switch (message.protocol()) {
-      case CLOCK, BROADCAST, REPAIR -> true;
+      case CLOCK, BROADCAST, REPAIR, REPLICAS -> true;
       default -> message instanceof StatusMessage.Summary;
     };
   }
@@ -126,6 +129,7 @@ public final class EdgeStream implements StateMachine {
     if (sender.role() == Role.ORIGIN && message.protocol() != Protocol.BROADCAST) {
       originLog.recordMessage(sender, nowNanos);
     }
+    gossip.onMessage(sender, message, nowNanos);
     if (message.protocol() == Protocol.CLOCK) {
       clocks.onMessage(sender, message, nowNanos);
     } else if (message instanceof StatusMessage.Summary(var summary)) {

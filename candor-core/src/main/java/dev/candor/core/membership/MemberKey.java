@@ -19,7 +19,8 @@ public record MemberKey(long word0, long word1, long word2, long word3) {
     Protocol protocol = message.protocol();
     return protocol != Protocol.MEMBERSHIP
         && protocol != Protocol.BROADCAST
-        && protocol != Protocol.FORWARDED;
+        && protocol != Protocol.FORWARDED
+        && protocol != Protocol.REPLICAS;
   }
 
   public static MemberKey decode(WireReader reader) {

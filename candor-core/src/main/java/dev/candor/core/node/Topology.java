@@ -6,16 +6,15 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
- * The static configuration that every node shares.
+ * The configuration that every node shares. Only {@code replicas} changes.
  *
- * @param origins for each shard, its replicas in replica order
  * @param seeds edges of any region that a starting edge contacts
  * @param placement the shard of a normalized key; thread-safe
  * @param purgePlacement as {@code placement}, for the purges of a path or a tag. Nodes connect only
  *     if they agree on it, while {@code placement} can change node by node.
  */
 public record Topology(
-    List<List<Address>> origins,
+    ReplicaDirectory replicas,
     List<Address> seeds,
     ToIntFunction<String> placement,
     ToIntFunction<String> purgePlacement) {
@@ -38,8 +37,26 @@ public record Topology(
     this(origins, seeds, placement, placement);
   }
 
+  public Topology(
+      List<List<Address>> origins,
+      List<Address> seeds,
+      ToIntFunction<String> placement,
+      ToIntFunction<String> purgePlacement) {
+    this(ReplicaDirectory.fromAddresses(origins), seeds, placement, purgePlacement);
+  }
+
+  /** Lists the addresses of each shard's current replicas. A position in it is no replica index. */
+  public List<List<Address>> origins() {
+    return replicas.listAddresses();
+  }
+
+  /** Returns the address of the replica with {@code replicaIndex}, as an epoch names it. */
+  public Address getOrigin(int shard, int replicaIndex) {
+    return replicas.getReplica(shard, replicaIndex).address();
+  }
+
   public int shardCount() {
-    return origins.size();
+    return replicas.listConfiguredSets().size();
   }
 
   public int getShard(String key) {

@@ -5,6 +5,7 @@ import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Replica;
 import dev.candor.core.origin.OriginMessage.PositionReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ final class LeaderDirectory {
   private final Position[] positions;
   private final long[] latestTicks;
   private final int[] unansweredCounts;
-  private final List<Address> otherReplicas = new ArrayList<>();
+
   private List<Address> round = List.of();
   private int sentCount;
   private int rotationIndex;
@@ -54,9 +55,6 @@ final class LeaderDirectory {
     Arrays.fill(positions, Position.NONE);
     latestTicks = new long[positions.length];
     unansweredCounts = new int[positions.length];
-    for (int offset = 1; offset < positions.length; offset++) {
-      otherReplicas.addAll(getReplicas((context.shard() + offset) % positions.length));
-    }
   }
 
   int getLeaderIndex(int shard) {
@@ -73,14 +71,16 @@ final class LeaderDirectory {
     int shard = report.shard();
     Position known = positions[shard];
     Position reported = report.position();
-    int replicaIndex = getReplicas(shard).indexOf(sender.address());
+    Replica replica =
+        context.topology().replicas().listSets().get(shard).findByAddress(sender.address());
+    int replicaIndex = replica == null ? -1 : replica.index();
     if (replicaIndex >= 0) {
       unansweredCounts[shard] = 0;
       if (reported.lineage().epoch() != known.lineage().epoch()) {
         onNewEpoch(sender.address(), report, known);
       }
     } else if (getReplicas(context.shard()).contains(sender.address())) {
-      replicaIndex = reported.lineage().replicaIndex() % getReplicas(shard).size();
+      replicaIndex = reported.lineage().replicaIndex();
     }
     if (replicaIndex >= 0 && reported.tick() > latestTicks[shard]) {
       latestTicks[shard] = reported.tick();
@@ -113,6 +113,7 @@ final class LeaderDirectory {
       reportedEpoch = delta.lineage().epoch();
       roundStartNanos = nowNanos;
       round = selectReceivers();
+      informLearners();
       sentCount = 0;
     }
     while (sentCount < round.size()
@@ -134,21 +135,35 @@ final class LeaderDirectory {
     }
   }
 
+  /** A new replica must witness what its predecessors saw, even of a shard that is down now. */
+  private void informLearners() {
+    for (Replica replica :
+        context.topology().replicas().listSets().get(context.shard()).replicas()) {
+      for (int shard = 0; !replica.isVoter() && shard < positions.length; shard++) {
+        if (positions[shard].isKnown()) {
+          context.network().send(replica.address(), new PositionReport(shard, positions[shard]));
+        }
+      }
+    }
+  }
+
   private List<Address> selectReceivers() {
+    List<Address> otherReplicas = new ArrayList<>();
     Set<Address> receivers = new LinkedHashSet<>();
     for (int offset = 1; offset < positions.length; offset++) {
       int shard = (context.shard() + offset) % positions.length;
+      otherReplicas.addAll(getReplicas(shard));
       if (unansweredCounts[shard] < MAX_UNANSWERED_COUNT) {
         unansweredCounts[shard]++;
-        receivers.add(getReplicas(shard).get(leaderIndexes.get(shard)));
+        receivers.add(context.topology().getOrigin(shard, leaderIndexes.get(shard)));
       } else {
         receivers.addAll(getReplicas(shard));
       }
     }
     int receiverCount = Math.min(receivers.size() + FOLLOWERS_PER_ROUND, otherReplicas.size());
     while (receivers.size() < receiverCount) {
-      receivers.add(otherReplicas.get(rotationIndex));
-      rotationIndex = (rotationIndex + 1) % otherReplicas.size();
+      rotationIndex %= otherReplicas.size();
+      receivers.add(otherReplicas.get(rotationIndex++));
     }
     return List.copyOf(receivers);
   }

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class OriginNode implements StateMachine {
   private @Nullable Leadership leadership;
   private LongSupplier acceptedLossIds = () -> 0;
   private BooleanSupplier hasHistory = () -> true;
+  private IntSupplier replicaIndex;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
   private long lastNanos = Stamps.NONE;
@@ -71,6 +73,7 @@ public final class OriginNode implements StateMachine {
       RandomGenerator random) {
     this.settings = settings;
     this.random = random;
+    replicaIndex = settings::replicaIndex;
     peerClocks = new PeerClocks(self, network);
     publisher =
         new Publisher(
@@ -86,7 +89,7 @@ public final class OriginNode implements StateMachine {
             settings.shard(),
             topology,
             network,
-            shard -> topology.origins().get(shard).get(getLeaderIndex(shard)),
+            shard -> topology.getOrigin(shard, getLeaderIndex(shard)),
             new TickClock(settings),
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
             () -> routeCollections,
@@ -109,7 +112,7 @@ public final class OriginNode implements StateMachine {
             authority,
             peerPositions,
             random,
-            settings.replicaIndex(),
+            replicaIndex.getAsInt(),
             leaderProbe::isColdStart);
     leadership.setAcceptedLossId(acceptedLossIds.getAsLong());
   }
@@ -128,6 +131,11 @@ public final class OriginNode implements StateMachine {
    */
   public void setHistoryCheck(BooleanSupplier source) {
     hasHistory = source;
+  }
+
+  /** Sets the source of this replica's index, for a shard whose replicas can change. */
+  public void setReplicaIndexSource(IntSupplier source) {
+    replicaIndex = source;
   }
 
   /** Stops serving, and completes every pending write. */

@@ -2,6 +2,7 @@ package dev.candor.core.origin;
 
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Replica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,8 @@ import java.util.stream.IntStream;
  * because any of them may be the only witness of the lost history's ticks, which the new
  * incarnation must exceed (journal/bugs/accepted-loss-below-unseen-jumps.md).
  *
- * <p>A majority of a shard's replicas answers for it. Its leader cannot, because two shards that
- * both await an acceptance may have none.
+ * <p>A majority of a shard's voters answers for it. Its leader cannot, because two shards that both
+ * await an acceptance may have none.
  */
 final class ShardSurvey {
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -54,9 +55,11 @@ final class ShardSurvey {
   }
 
   private boolean hasMajorityAnswered(int shard, long sinceNanos) {
-    List<Address> replicas = context.topology().origins().get(shard);
+    List<Replica> replicas = context.topology().replicas().listSets().get(shard).listVoters();
     return replicas.stream()
-            .filter(replica -> answeredQueryNanos.getOrDefault(replica, Stamps.NONE) >= sinceNanos)
+            .filter(
+                replica ->
+                    answeredQueryNanos.getOrDefault(replica.address(), Stamps.NONE) >= sinceNanos)
             .count()
         > replicas.size() / 2;
   }

@@ -33,9 +33,9 @@ record RegionContext(
 
   /** Returns the replica that leads the latest epoch that this edge has seen of {@code shard}. */
   Address getLeader(int shard) {
-    List<Address> replicas = environment.topology().origins().get(shard);
-    return replicas.get(
-        state.getStream(shard).getSeenPosition().lineage().replicaIndex() % replicas.size());
+    return environment
+        .topology()
+        .getOrigin(shard, state.getStream(shard).getSeenPosition().lineage().replicaIndex());
   }
 
   List<Address> listDetours(int shard) {

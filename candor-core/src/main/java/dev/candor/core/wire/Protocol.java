@@ -12,6 +12,7 @@ public enum Protocol {
   PAGE,
   FORWARDED,
   LOOP,
+  REPLICAS,
 
   /** The protocol of an {@link IgnoredMessage}. */
   IGNORED

@@ -2,6 +2,7 @@ package dev.candor.server.admin;
 
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Topology;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.security.Credentials;
@@ -10,6 +11,7 @@ import dev.candor.server.transport.MeshTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,4 +31,14 @@ public record NodeContext(
     @Nullable Credentials credentials,
     EventLoop controlLoop,
     EventLoopGroup httpLoops,
-    @Nullable LinkShaper shaper) {}
+    @Nullable LinkShaper shaper) {
+  /** Returns the topology that follows the shards' announcements. */
+  public Topology topology() {
+    return transport.getTopology();
+  }
+
+  /** Returns the base URL at which clients reach the replica with {@code index}. */
+  public URI getOriginUrl(int shard, int index) {
+    return config.getOriginUrl(shard, topology().replicas().getReplica(shard, index));
+  }
+}

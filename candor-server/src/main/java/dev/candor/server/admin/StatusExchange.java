@@ -40,7 +40,7 @@ final class StatusExchange implements StateMachine {
     this.delegate = delegate;
     this.source = source;
     transport = context.transport();
-    topology = context.config().toTopology();
+    topology = context.topology();
     address = context.self().address();
   }
 

@@ -2,6 +2,9 @@ package dev.candor.server.config;
 
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Replica;
+import dev.candor.core.node.ReplicaDirectory;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.Topology;
 import java.net.InetSocketAddress;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * describes omitted ones. {@link ConfigLoader} creates instances.
  *
  * @param clusterId null only in settings that start no node; see {@link #requireClusterId}
- * @param shards for each shard, its replicas; the same on every node
+ * @param shards for each shard, the replicas at which a node first looks for it
  * @param seeds mesh addresses of some edges in every region
  */
 public record NodeConfig(
@@ -105,11 +109,17 @@ public record NodeConfig(
     return new Peer(getNodeName(), role, region, getAdvertisedAddress(), bootId);
   }
 
+  /** Returns the replicas that the settings list for {@code shard}. */
+  public ReplicaSet toReplicaSet(int shard) {
+    return ReplicaSet.fromSettings(
+        shard, shards.get(shard).stream().map(ReplicaConfig::toReplica).toList());
+  }
+
+  /** Returns a new topology, which follows no announcement. A running node has its own. */
   public Topology toTopology() {
     return new Topology(
-        shards.stream()
-            .map(replicas -> replicas.stream().map(ReplicaConfig::getMeshAddress).toList())
-            .toList(),
+        new ReplicaDirectory(
+            IntStream.range(0, shards.size()).mapToObj(this::toReplicaSet).toList()),
         List.copyOf(seeds),
         toPlacement(),
         toPurgePlacement());
@@ -164,11 +174,18 @@ public record NodeConfig(
     return http.tls() && (security.isEnabled() || http.certificateFile() != null);
   }
 
-  /** Returns the base URL at which clients reach an origin. */
-  public URI getOriginUrl(int shard, int replica) {
-    ReplicaConfig target = shards.get(shard).get(replica);
+  /** Returns the base URL at which clients reach an origin. Its entry in the settings prevails. */
+  public URI getOriginUrl(int shard, Replica announced) {
+    Replica target =
+        shards.get(shard).stream()
+            .filter(entry -> entry.getMeshAddress().equals(announced.address()))
+            .findFirst()
+            .map(ReplicaConfig::toReplica)
+            .orElse(announced);
     String scheme = hasClientTls() ? "https://" : "http://";
-    return target.url() != null ? target.url() : URI.create(scheme + target.getHttpAddress());
+    return URI.create(
+        Objects.requireNonNullElse(
+            target.url(), scheme + new Address(target.address().host(), target.httpPort())));
   }
 
   public Address getAdvertisedAddress() {

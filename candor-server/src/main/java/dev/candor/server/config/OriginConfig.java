@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shard the index of this origin's shard in {@link NodeConfig#shards}
  * @param replica the index of this origin among the shard's replicas
+ * @param join whether an empty directory waits to be added to its shard even if the settings' list
+ *     has no other replica
  * @param dataDir the directory of this replica's store
  * @param fillLog a file to which each fill is appended as a JSON line
  * @param fillLogSampling the log has the fills of one key in this many
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record OriginConfig(
     @Default("0") int shard,
     @Default("0") int replica,
+    @Default("false") boolean join,
     @Default("candor-data") Path dataDir,
     @Nullable Path fillLog,
     @Default("1") int fillLogSampling,

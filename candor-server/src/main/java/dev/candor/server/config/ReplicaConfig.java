@@ -2,6 +2,7 @@ package dev.candor.server.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Replica;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,17 @@ public record ReplicaConfig(
   public static ReplicaConfig parse(String text) {
     Address address = Ports.parseAddress(text, Ports.DEFAULT_ORIGIN_MESH_PORT);
     return new ReplicaConfig(address.host(), address.port(), null, null, null);
+  }
+
+  /** Returns these endpoints as a learner that has no ID yet. */
+  public Replica toReplica() {
+    return new Replica(
+        0,
+        getMeshAddress(),
+        getReplicationAddress().port(),
+        getHttpAddress().port(),
+        url == null ? null : url.toString(),
+        false);
   }
 
   public Address getMeshAddress() {

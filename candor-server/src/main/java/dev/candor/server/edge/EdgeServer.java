@@ -70,7 +70,7 @@ public final class EdgeServer implements ManagedNode {
   private EdgeServer(NodeContext context) {
     this.context = context;
     NodeConfig config = context.config();
-    Topology topology = config.toTopology();
+    Topology topology = context.topology();
     transport = context.transport();
     cache =
         new CaffeineEntryCache(

@@ -48,7 +48,7 @@ final class FormerOwnerCheck {
   private final Storage storage;
   private final int shard;
   private final long fingerprint;
-  private final List<List<Address>> origins;
+
   private final PriorResults priorResults;
   private final Map<Long, Waiter> waitersByQueryId = new LinkedHashMap<>();
   private volatile List<Placement> formerPlacements;
@@ -61,14 +61,14 @@ final class FormerOwnerCheck {
     this.storage = storage;
     shard = context.config().origin().shard();
     fingerprint = context.config().computePlacementFingerprint();
-    origins = context.config().toTopology().origins();
+
     PlacementChange change =
         Objects.requireNonNullElse(
             log.ownership().recentChange(), new PlacementChange(List.of(), 0));
     priorResults = new PriorResults(shard, change.tick());
     formerPlacements =
         change.formerRules().stream()
-            .map(rules -> Placement.parseRules(origins.size(), rules))
+            .map(rules -> Placement.parseRules(context.topology().shardCount(), rules))
             .toList();
     lastPollNanos = context.clock().readNanos();
   }
@@ -209,7 +209,7 @@ final class FormerOwnerCheck {
 
   private void sendQueries(Waiter waiter) {
     waiter.awaitedShards.stream()
-        .mapToObj(origins::get)
+        .mapToObj(context.topology().origins()::get)
         .flatMap(List::stream)
         .forEach(replica -> context.transport().send(replica, waiter.query));
   }

@@ -37,6 +37,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ final class LeaderWarmUp implements Storage, Network {
    * Runs the workload once {@code store} follows a leader, unless this replica leads first. It
    * takes half of a start's CPU time, which a shard without a leader needs for its election.
    */
-  static AutoCloseable schedule(ShardStore store, int replicaIndex) {
+  static AutoCloseable schedule(ShardStore store, IntSupplier replicaIndex) {
     Runnable task =
         () -> {
           try {
@@ -74,7 +75,7 @@ final class LeaderWarmUp implements Storage, Network {
             } while (store.getLeaderIndex() == ShardStore.NO_LEADER);
             // The shard serves after its witness wait, and so do the others of a restarted host.
             Thread.sleep(START_DELAY);
-            if (store.getLeaderIndex() != replicaIndex) {
+            if (store.getLeaderIndex() != replicaIndex.getAsInt()) {
               var _ = new LeaderWarmUp().runWorkload();
             }
           } catch (InterruptedException _) {

@@ -17,6 +17,7 @@ import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.core.origin.values.FillService;
+import dev.candor.core.replication.ReplicaAnnouncer;
 import dev.candor.core.wire.Message;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.Placement;
@@ -24,6 +25,7 @@ import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
 import dev.candor.server.postgres.PostgresSource;
 import dev.candor.server.postgres.ShardLeader;
+import dev.candor.server.replication.ShardMembers;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
@@ -59,6 +61,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final NodeContext context;
   private final OriginNode node;
   private final ShardStore store;
+  private final ShardMembers members;
+  private final ReplicaAnnouncer announcer;
   private final StorageThreads threads;
   private final OriginMetrics metrics;
   private final @Nullable PostgresSource source;
@@ -86,12 +90,22 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
       NodeContext context,
       OriginNode node,
       ShardStore store,
+      ShardMembers members,
       StorageThreads threads,
       OriginMetrics metrics,
       @Nullable PostgresSource source) {
     this.context = context;
     this.node = node;
     this.store = store;
+    this.members = members;
+    announcer =
+        new ReplicaAnnouncer(
+            context.self().address(),
+            getShard(),
+            context.topology(),
+            context.transport(),
+            members::getSet,
+            this::hasFreshSeal);
     this.threads = threads;
     this.metrics = metrics;
     this.source = source;
@@ -360,6 +374,13 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     return context.transport().submit(node::querySilentShards);
   }
 
+  /** Explains lost writes that the shard's later replicas may still hold, or returns null. */
+  @Nullable String findOutdatedReplicas() {
+    return hasLostWrites() && announcer.hasOutdatedSet()
+        ? "this directory is from before a change of the shard's replicas, which may still run and hold the writes that it lacks. Start this origin on an empty directory, with the current 'shards'. If no replica is left, run 'candor store adopt --reset-replicas' on this one"
+        : null;
+  }
+
   boolean hasLostWrites() {
     return status.rollback() != null || store.findLoss() != null;
   }
@@ -382,8 +403,17 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     return context.config().origin().shard();
   }
 
+  private boolean hasFreshSeal() {
+    ShardReader.Seal seal = node.getReader().getSeal();
+    return seal != null && Stamps.isFresh(seal.stampNanos(), context.clock().readNanos());
+  }
+
+  int getOwnIndex() {
+    return members.getOwnIndex();
+  }
+
   boolean isLeaderOf(int shard) {
-    return shard == getShard() && store.getLeaderIndex() == context.config().origin().replica();
+    return shard == getShard() && store.getLeaderIndex() == getOwnIndex();
   }
 
   /** Returns whether a write that depends on {@code after} is stored before later writes. */
@@ -445,6 +475,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
+    announcer.onMessage(sender, message, nowNanos);
     subscriberRegions.onMessage(sender, message, nowNanos);
     FormerOwnerCheck check = sender.role() == Role.ORIGIN ? formerOwners : null;
     if (check != null && message instanceof OriginMessage.RepeatQuery query) {
@@ -476,6 +507,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     flushResponses();
     updateStatus();
     handoverGate.pollQuorum();
+    announcer.poll(nowNanos);
     chain = node.getDeltaSource().getChain();
     nextTick = node.getNextTick(nowNanos);
     store.setFitness(
@@ -510,7 +542,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private boolean isLeaderMissing(int leaderIndex) {
     OriginStatus current = status;
     boolean isStarting =
-        leaderIndex == context.config().origin().replica()
+        leaderIndex == getOwnIndex()
             && current.state() != OriginStatus.State.SERVING
             && current.rollback() == null;
     return isStarting || leaderIndex == ShardStore.NO_LEADER;

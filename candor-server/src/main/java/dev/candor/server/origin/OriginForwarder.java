@@ -3,6 +3,7 @@ package dev.candor.server.origin;
 import dev.candor.client.CandorException;
 import dev.candor.client.OutcomeUnknownException;
 import dev.candor.client.ShardClient;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.origin.Delivery;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.server.admin.NodeContext;
@@ -11,6 +12,7 @@ import dev.candor.server.http.Problem;
 import dev.candor.server.store.ShardStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one shard's part of a request to that shard's leader. */
@@ -38,7 +39,10 @@ final class OriginForwarder implements AutoCloseable {
 
   private final NodeContext context;
   private final LocalShard localShard;
-  private final Map<Integer, ShardClient> shardClients = new ConcurrentHashMap<>();
+
+  /** By the replicas that each was created for. */
+  private final Map<ReplicaSet, ShardClient> shardClients = new ConcurrentHashMap<>();
+
   private @Nullable HttpClient client;
 
   OriginForwarder(NodeContext context, LocalShard localShard) {
@@ -81,11 +85,11 @@ final class OriginForwarder implements AutoCloseable {
         headers.put(name.toString(), String.join(",", fields.headers().getAll(name)));
       }
     }
-    ShardClient shardClient = shardClients.computeIfAbsent(shard, this::createShardClient);
+    ShardClient shardClient = getShardClient(shard);
     shardClient.suggestTick(localShard.getStatus().position().tick());
     int leaderIndex = localShard.getLeaderIndex(shard);
     if (leaderIndex != ShardStore.NO_LEADER) {
-      shardClient.recordLeader(context.config().getOriginUrl(shard, leaderIndex));
+      shardClient.recordLeader(context.getOriginUrl(shard, leaderIndex));
     }
     // The monotonic clock is read first, so that a pause in between shortens the time.
     LongSupplier deadlineNanos =
@@ -108,12 +112,19 @@ final class OriginForwarder implements AutoCloseable {
     }
   }
 
-  private ShardClient createShardClient(int shard) {
-    return new ShardClient(
-        getClient(),
-        IntStream.range(0, context.config().shards().get(shard).size())
-            .mapToObj(replica -> context.config().getOriginUrl(shard, replica))
-            .toList());
+  private ShardClient getShardClient(int shard) {
+    ReplicaSet set = context.topology().replicas().listSets().get(shard);
+    ShardClient known = shardClients.get(set);
+    if (known != null) {
+      return known;
+    }
+    shardClients.keySet().removeIf(other -> other.shard() == shard && !other.equals(set));
+    List<URI> urls =
+        set.listVoters().stream()
+            .map(voter -> context.config().getOriginUrl(shard, voter))
+            .toList();
+    HttpClient httpClient = getClient();
+    return shardClients.computeIfAbsent(set, _ -> new ShardClient(httpClient, urls));
   }
 
   private static Problem describeFailure(CandorException failure) {

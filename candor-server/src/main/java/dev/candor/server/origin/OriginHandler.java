@@ -133,7 +133,7 @@ final class OriginHandler implements HttpHandler {
     }
     IntConsumer dispatch =
         leaderIndex -> {
-          if (leaderIndex == context.config().origin().replica()) {
+          if (leaderIndex == localShard.getOwnIndex()) {
             action.run();
           } else {
             redirect(exchange, context, localShard, shard, leaderIndex, key);
@@ -168,7 +168,7 @@ final class OriginHandler implements HttpHandler {
     if (leaderIndex == ShardStore.NO_LEADER) {
       throw localShard.describeUnavailability().toException();
     }
-    String baseUrl = context.config().getOriginUrl(shard, leaderIndex).toString();
+    String baseUrl = context.getOriginUrl(shard, leaderIndex).toString();
     FullHttpResponse response = Responses.create(HttpResponseStatus.TEMPORARY_REDIRECT);
     response
         .headers()

@@ -23,32 +23,33 @@ import dev.candor.server.http.Problem;
 import dev.candor.server.log.JsonLinesFile;
 import dev.candor.server.metrics.Meters;
 import dev.candor.server.postgres.PostgresSource;
+import dev.candor.server.replication.OriginStore;
 import dev.candor.server.replication.ReplicaGroup;
-import dev.candor.server.replication.ReplicatedStore;
-import dev.candor.server.replication.ShardHistory;
-import dev.candor.server.replication.UnusedRaftLog;
-import dev.candor.server.replication.WakeUpMonitor;
+import dev.candor.server.replication.ShardMembers;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
-import dev.candor.server.store.SingleCopyStore;
 import dev.candor.server.store.StorageThreads;
 import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** An origin process's own parts: the store, the {@link OriginNode} and the HTTP handlers. */
 public final class OriginServer implements ManagedNode {
   private final ResourceStack resources;
   private final OriginNode node;
-  private final ShardStore store;
+  private final OriginStore store;
+  private final ReplicaAdmin replicaAdmin;
   private final LocalShard localShard;
   private final CollectionKeys collectionKeys;
   private final HttpHandler httpHandler;
@@ -58,7 +59,6 @@ public final class OriginServer implements ManagedNode {
   private final AdmissionGate admissionGate;
   private final PlacementGate placementGate;
   private final FollowerSettingsCheck settingsCheck;
-  private @Nullable ShardHistory history;
 
   private final Executor meshExecutor;
   private @Nullable JsonLinesFile fillLogFile;
@@ -70,18 +70,32 @@ public final class OriginServer implements ManagedNode {
     DataDirectory directory = resources.push(DataDirectory.lock(config.origin().dataDir()));
     clusterId = config.requireClusterId();
     bootstrap = StoreBootstrap.open(directory, config);
+    resources.push(new AnnouncementFile(directory, clusterId, context.topology().replicas()));
+    ShardMembers members =
+        new ShardMembers(config, bootstrap.getIdentity(), context.topology().replicas());
     OriginMetrics metrics = new OriginMetrics(context.metrics(), config.region());
     node =
         new OriginNode(
             context.self(),
             createSettings(context),
-            config.toTopology(),
+            context.topology(),
             context.transport(),
             createFillObserver(config.origin(), metrics),
             new SecureRandom());
     collectionKeys = new CollectionKeys(config.postgres());
     applyRoutes(config.routes());
-    store = resources.push(openStore(context, directory));
+    store =
+        resources.push(
+            new OriginStore(
+                config,
+                directory,
+                members,
+                context.clock(),
+                () ->
+                    ReplicaGroup.create(
+                        config, bootstrap, members, context.credentials(), context.shaper())));
+    replicaAdmin = new ReplicaAdmin(config, store, members);
+    node.setReplicaIndexSource(() -> Math.max(0, members.getOwnIndex()));
     node.setAcceptedLossIds(store::getAcceptedLossId);
     node.setHistoryCheck(bootstrap.getIdentity()::hasHistory);
     resources.push(new SeenPositionFile(directory, clusterId, node, context.transport()));
@@ -92,7 +106,7 @@ public final class OriginServer implements ManagedNode {
             ? null
             : resources.push(new PostgresSource(config, context.clock(), context.metrics()));
 
-    localShard = new LocalShard(context, node, store, threads, metrics, source);
+    localShard = new LocalShard(context, node, store, members, threads, metrics, source);
     BatchHandler batchHandler =
         resources.push(new BatchHandler(context, localShard, collectionKeys));
     httpHandler =
@@ -113,21 +127,29 @@ public final class OriginServer implements ManagedNode {
         "store_failed",
         "1 while the disk takes no writes",
         () -> store.getFailure() == null ? 0 : 1);
-    if (store instanceof SingleCopyStore singleCopy) {
-      try (StoreSnapshot view = singleCopy.openSnapshot()) {
-        String conflict = new StoredSettings(config).findConflict(view);
+    if (!store.isReplicated()) {
+      try (StoreSnapshot view = store.openSnapshot()) {
+        String conflict = new StoredSettings(config, context.topology()).findConflict(view);
         ConfigException.require(conflict == null, "", String.valueOf(conflict));
       }
     }
     placementGate = new PlacementGate(context, threads, localShard, node);
     admissionGate = new AdmissionGate(context, bootstrap, placementGate);
     store.setHandoverAction(localShard::handOverLeadership);
-    settingsCheck = resources.push(new FollowerSettingsCheck(new StoredSettings(config), store));
+    settingsCheck =
+        resources.push(
+            new FollowerSettingsCheck(new StoredSettings(config, context.topology()), store));
+    AtomicReference<AutoCloseable> warmUp = new AtomicReference<>(() -> {});
+    resources.push(() -> warmUp.get().close());
+    store.setReplicationListener(
+        () -> {
+          warmUp.set(LeaderWarmUp.schedule(store, members::getOwnIndex));
+          settingsCheck.startThread();
+          if (source != null) {
+            source.enableFollowerPolls();
+          }
+        });
     store.start(admissionGate);
-    if (history != null) {
-      settingsCheck.startThread();
-      resources.push(LeaderWarmUp.schedule(store, config.origin().replica()));
-    }
   }
 
   public static OriginServer start(NodeContext context) throws IOException {
@@ -170,7 +192,9 @@ public final class OriginServer implements ManagedNode {
 
   @Override
   public Map<String, HttpHandler> getAdminHandlers() {
-    return storeAdmin.getHandlers();
+    Map<String, HttpHandler> handlers = new HashMap<>(storeAdmin.getHandlers());
+    handlers.put(ReplicaAdmin.PATH, replicaAdmin);
+    return handlers;
   }
 
   @Override
@@ -218,7 +242,10 @@ public final class OriginServer implements ManagedNode {
     problem = conflict == null ? problem : conflict.detail();
     problem =
         problem == null && placementGate.isChangingRules() ? KeyOwnership.REFUSAL_REASON : problem;
-    problem = history == null ? problem : history.findConflict().orElse(problem);
+    problem =
+        Optional.ofNullable(localShard.findOutdatedReplicas())
+            .or(store::findHistoryConflict)
+            .orElse(problem);
     details.put("cluster_id", clusterId.text());
     details.put("history_id", "%016x".formatted(bootstrap.getIdentity().getHistoryId()));
     if (problem != null) {
@@ -237,7 +264,7 @@ public final class OriginServer implements ManagedNode {
   @Override
   public void leave() {
     store.announceLeaving();
-    if (history != null && localShard.isLeaderOf(localShard.getShard())) {
+    if (store.isReplicated() && localShard.isLeaderOf(localShard.getShard())) {
       localShard.handOverLeadership();
     }
   }
@@ -273,20 +300,6 @@ public final class OriginServer implements ManagedNode {
         origin.witnessWait().toNanos(),
         ShardStore.MAX_KEY_INDEX_BYTES,
         context.config().mesh().toBroadcastSettings());
-  }
-
-  private ShardStore openStore(NodeContext context, DataDirectory directory) throws IOException {
-    OriginConfig origin = context.config().origin();
-    if (context.config().shards().get(origin.shard()).size() > 1) {
-      ReplicaGroup group =
-          ReplicaGroup.create(context.config(), bootstrap, context.credentials(), context.shaper());
-      history = group.history();
-      var replicatedStore = new ReplicatedStore(group, directory, context.clock());
-      resources.push(new WakeUpMonitor(replicatedStore));
-      return replicatedStore;
-    }
-    UnusedRaftLog.deleteIfPresent(directory);
-    return SingleCopyStore.openExisting(directory, origin.blockCache().bytes());
   }
 
   private FillObserver createFillObserver(OriginConfig origin, OriginMetrics metrics)

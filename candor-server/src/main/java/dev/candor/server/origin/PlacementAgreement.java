@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class PlacementAgreement {
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final MeshTransport transport;
-  private final List<List<Address>> origins;
+
   private final int ownShard;
   private final List<Long> ruleHashes;
   private final long queryId = StoreIdentity.createId();
@@ -37,7 +36,7 @@ final class PlacementAgreement {
 
   PlacementAgreement(NodeContext context, StoredPlacement stored) {
     transport = context.transport();
-    origins = context.config().toTopology().origins();
+
     ownShard = context.config().origin().shard();
 
     ruleHashes =
@@ -47,7 +46,7 @@ final class PlacementAgreement {
   }
 
   void onMessage(Address sender, StoredRules message, boolean isServing) {
-    int shard = findShard(sender);
+    int shard = transport.getTopology().replicas().findShard(sender);
     if (!message.isAnswer()) {
       transport.send(sender, new StoredRules(message.queryId(), ruleHashes, true, isServing));
     } else if (shard >= 0 && message.queryId() == queryId) {
@@ -89,12 +88,5 @@ final class PlacementAgreement {
         ? null
         : "shard %d has other 'routes[].placement' rules, and has not confirmed that it still stores those of shard %d, whose store may be from before their change; give every origin the same routes"
             .formatted(conflictingShard, ownShard);
-  }
-
-  private int findShard(Address origin) {
-    return IntStream.range(0, origins.size())
-        .filter(shard -> origins.get(shard).contains(origin))
-        .findFirst()
-        .orElse(-1);
   }
 }

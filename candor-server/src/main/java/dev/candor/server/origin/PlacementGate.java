@@ -19,7 +19,7 @@ import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
 import dev.candor.server.store.StoreIdentity;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,7 +61,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
     this.threads = threads;
     this.shard = shard;
     this.node = node;
-    settings = new StoredSettings(context.config());
+    settings = new StoredSettings(context.config(), context.topology());
     rules = context.config().toPlacement().formatRules();
     fingerprint = context.config().computePlacementFingerprint();
   }
@@ -136,6 +136,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
       term.nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
       Message query = new OriginMessage.PlacementCheck(term.queryId, fingerprint, false);
       term.unconfirmedShards.stream()
+          .mapToObj(context.topology().origins()::get)
           .flatMap(List::stream)
           .forEach(replica -> context.transport().send(replica, query));
     }
@@ -148,7 +149,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
   /** A leadership, up to the next change of the stored placement. */
   private final class Term {
     final long queryId = StoreIdentity.createId();
-    final List<List<Address>> unconfirmedShards = new ArrayList<>();
+    final BitSet unconfirmedShards = new BitSet();
     final CommitLog log;
     final StampAuthority authority;
     final Storage storage;
@@ -185,8 +186,12 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
     }
 
     void addConfirmation(Address sender) {
-      if (unconfirmedShards.removeIf(replicas -> replicas.contains(sender))
-          && unconfirmedShards.isEmpty()) {
+      int senderShard = context.topology().replicas().findShard(sender);
+      if (senderShard < 0 || !unconfirmedShards.get(senderShard)) {
+        return;
+      }
+      unconfirmedShards.clear(senderShard);
+      if (unconfirmedShards.isEmpty()) {
         LOGGER.info("Every shard has stored the new placement rules");
         shard.restartBetweenWrites(() -> restart(true));
       }
@@ -237,8 +242,8 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
         if (!stored.previousRules().isEmpty()) {
           LOGGER.warn(
               "Refusing the keys that change shard until every shard has the new placement rules");
-          unconfirmedShards.addAll(context.config().toTopology().origins());
-          unconfirmedShards.remove(shard.getShard());
+          unconfirmedShards.set(0, context.topology().shardCount());
+          unconfirmedShards.clear(shard.getShard());
           nextQueryNanos = context.clock().readNanos() + QUERY_INTERVAL_NANOS;
         }
         KeyOwnership ownership = settings.createOwnership(stored);

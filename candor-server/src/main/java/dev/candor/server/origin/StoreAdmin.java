@@ -97,6 +97,10 @@ public final class StoreAdmin implements AutoCloseable {
   }
 
   private FullHttpResponse tryAcceptLoss() {
+    String outdated = localShard.findOutdatedReplicas();
+    if (outdated != null) {
+      return new Problem(HttpResponseStatus.CONFLICT, "replica_conflict", outdated).toResponse();
+    }
     List<Integer> silentShards = localShard.hasLostWrites() ? awaitOtherShards() : List.of();
     if (!silentShards.isEmpty()) {
       String detail =

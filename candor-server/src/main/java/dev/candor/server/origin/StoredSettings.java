@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 record StoredSettings(NodeConfig config, MappingAgreement mapping) {
   private static final int KEYS_PER_SCAN = 4_096;
 
-  StoredSettings(NodeConfig config) {
-    this(config, new MappingAgreement(config));
+  StoredSettings(NodeConfig config, Topology topology) {
+    this(config, new MappingAgreement(config, topology.replicas()));
   }
 
   /** Returns why the store cannot be served with these settings, or null. May scan the store. */

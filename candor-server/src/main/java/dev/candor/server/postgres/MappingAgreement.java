@@ -2,6 +2,8 @@ package dev.candor.server.postgres;
 
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
+import dev.candor.core.node.Replica;
+import dev.candor.core.node.ReplicaDirectory;
 import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.StoreView;
 import dev.candor.server.config.KeyTemplate;
@@ -36,19 +38,19 @@ public final class MappingAgreement {
   private final @Nullable TableMapping mapping;
   private final int shard;
   private final long fingerprint;
-  private final List<Address> peers;
+  private final Address ownAddress;
+  private final ReplicaDirectory directory;
   private final Map<Address, Report> reportsByPeer = new HashMap<>();
   private long nextReportNanos = Long.MIN_VALUE;
   private boolean isAwaitingMajority;
 
-  public MappingAgreement(NodeConfig config) {
+  public MappingAgreement(NodeConfig config, ReplicaDirectory directory) {
+    this.directory = directory;
     PostgresConfig postgres = config.postgres();
     mapping = postgres == null ? null : new TableMapping(postgres, config.routes());
     shard = config.origin().shard();
     fingerprint = mapping == null ? NO_FINGERPRINT : mapping.computeFingerprint(shard);
-    List<Address> replicas = config.toTopology().origins().get(shard);
-    Address self = replicas.get(config.origin().replica());
-    peers = replicas.stream().filter(replica -> !replica.equals(self)).toList();
+    ownAddress = config.getOwnReplica().getMeshAddress();
   }
 
   /**
@@ -59,7 +61,9 @@ public final class MappingAgreement {
     if (mapping != null && nowNanos >= nextReportNanos) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
       long reported = hasConflict && !isAwaitingMajority ? NO_FINGERPRINT : fingerprint;
-      peers.forEach(peer -> network.send(peer, new OriginMessage.MappingReport(reported)));
+      directory.listAddresses().get(shard).stream()
+          .filter(peer -> !peer.equals(ownAddress))
+          .forEach(peer -> network.send(peer, new OriginMessage.MappingReport(reported)));
       reportsByPeer
           .values()
           .removeIf(report -> nowNanos - report.arrivalNanos > REPORT_TIMEOUT_NANOS);
@@ -72,7 +76,7 @@ public final class MappingAgreement {
     boolean hadOtherMajority = hasOtherMajority();
     if (report.fingerprint() == NO_FINGERPRINT) {
       reportsByPeer.remove(sender);
-    } else if (peers.contains(sender)) {
+    } else if (directory.findShard(sender) == shard) {
       reportsByPeer.put(sender, new Report(report.fingerprint(), nowNanos));
     }
     if (isAwaitingMajority
@@ -141,9 +145,16 @@ public final class MappingAgreement {
   }
 
   private boolean hasMajority(long candidate) {
-    long peerCount =
-        reportsByPeer.values().stream().filter(report -> report.fingerprint == candidate).count();
-    return 2 * (peerCount + (candidate == fingerprint ? 1 : 0)) > peers.size() + 1;
+    List<Replica> voters = directory.listSets().get(shard).listVoters();
+    return 2 * voters.stream().filter(voter -> getFingerprint(voter.address()) == candidate).count()
+        > voters.size();
+  }
+
+  private long getFingerprint(Address replica) {
+    Report report = reportsByPeer.get(replica);
+    return replica.equals(ownAddress)
+        ? fingerprint
+        : report == null ? NO_FINGERPRINT : report.fingerprint;
   }
 
   private boolean isChanged(Checkpoint stored, TableMapping current) {

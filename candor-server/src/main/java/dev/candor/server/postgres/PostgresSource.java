@@ -54,8 +54,8 @@ public final class PostgresSource implements AutoCloseable {
     database = new Database(config, node.origin().shard());
 
     clock = leaseClock::readNanos;
-    boolean isReplicated = node.shards().get(node.origin().shard()).size() > 1;
-    primaries = new PrimaryWatcher(database, config, node.origin().shard(), isReplicated, clock);
+
+    primaries = new PrimaryWatcher(database, config, node.origin().shard(), clock);
     status = new SourceStatus(database, clock, metrics);
     GaugeWithCallback.builder()
         .name("candor_postgres_fence_age_seconds")
@@ -107,6 +107,13 @@ public final class PostgresSource implements AutoCloseable {
     lastLoop = loop;
     loop.startThread();
     return authority;
+  }
+
+  /**
+   * Makes {@link #reachesPrimary} work while this replica follows, which a single copy never does.
+   */
+  public void enableFollowerPolls() {
+    primaries.enableOnlyHostPolls();
   }
 
   public void stopLeading() {

@@ -7,9 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +18,6 @@ final class BranchFile {
   static final String NAME = DataDirectory.RAFT_DIRECTORY + "/branches";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchFile.class);
-  private static final Pattern CONTENT = Pattern.compile("(\\p{XDigit}+) \\p{XDigit}{8}\n");
 
   private final DataDirectory directory;
   private volatile BranchList list = BranchList.EMPTY;
@@ -30,10 +26,10 @@ final class BranchFile {
     this.directory = directory;
     Path file = directory.resolve(NAME);
     if (Files.exists(file)) {
-      String text = Files.readString(file, StandardCharsets.ISO_8859_1);
-      Matcher matcher = CONTENT.matcher(text);
-      if (matcher.matches() && text.equals(addChecksum(matcher.group(1)))) {
-        list = BranchList.decode(HexFormat.of().parseHex(matcher.group(1)));
+      String digits =
+          DataDirectory.removeChecksum(Files.readString(file, StandardCharsets.ISO_8859_1).strip());
+      if (digits != null) {
+        list = BranchList.decode(HexFormat.of().parseHex(digits));
       } else {
         LOGGER.warn("{} has a wrong checksum, and is rebuilt from the store", file);
       }
@@ -47,15 +43,10 @@ final class BranchFile {
   /** Stores the committed list {@code other} durably, if it extends this replica's. */
   synchronized void extendList(BranchList other) throws IOException {
     if (other.isExtensionOf(list)) {
-      directory.writeFile(NAME, addChecksum(HexFormat.of().formatHex(other.encode())));
+      directory.writeFile(
+          NAME, DataDirectory.addChecksum(HexFormat.of().formatHex(other.encode())) + "\n");
       list = other;
       LOGGER.info("The log continues in {}", other.branches().getLast());
     }
-  }
-
-  private static String addChecksum(String digits) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(digits.getBytes(StandardCharsets.ISO_8859_1));
-    return "%s %08x\n".formatted(digits, checksum.getValue());
   }
 }

@@ -2,7 +2,9 @@ package dev.candor.server.replication;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.util.Native;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.origin.Mutations;
+import dev.candor.core.wire.WireReader;
 import dev.candor.server.store.DataDirectory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,6 +35,22 @@ record CommitFragment(
 
   /** Less data would save only a packet or two; see journal/origin-write-path.md. */
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
+
+  /** The {@code mutationCount} of an entry whose data is a {@link ReplicaSet}. */
+  private static final int REPLICA_SET_COUNT = -1;
+
+  /** Returns an entry that may come between the fragments of a commit. */
+  static CommitFragment fromReplicaSet(ReplicaSet set) {
+    return new CommitFragment(
+        set.term(), true, true, true, REPLICA_SET_COUNT, ByteString.copyFrom(set.toByteArray()));
+  }
+
+  /** Returns the set that this entry holds in place of mutations, or null. */
+  @Nullable ReplicaSet findReplicaSet() {
+    return mutationCount == REPLICA_SET_COUNT
+        ? ReplicaSet.decode(new WireReader(data.toByteArray()))
+        : null;
+  }
 
   /** Loads Zstandard's native library through {@code directory}, since /tmp may be noexec. */
   static void loadLibrary(DataDirectory directory) {

@@ -1,5 +1,7 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.node.Replica;
+import dev.candor.core.replication.Quorum;
 import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
@@ -45,11 +47,11 @@ final class DamageRepair {
    * @param remembered the bounds of the {@link VolatileReplicaState}
    */
   static Decision decideRepair(
-      int replicaCount,
+      Quorum quorum,
       LogSegments.LastEntry diskEntry,
       @Nullable LogBounds remembered,
       List<ReplicaReport> reports) {
-    int majority = replicaCount / 2 + 1;
+    int majority = quorum.getMajority();
     if (reports.stream().filter(report -> report.state() == RecoveryGate.State.CURRENT).count()
         >= majority) {
       return Decision.REBUILD;
@@ -61,7 +63,7 @@ final class DamageRepair {
             .map(report -> report.bounds().lastEntry())
             .max(Comparator.naturalOrder())
             .orElse(LogBounds.NO_ENTRY);
-    boolean hasAllReports = reports.size() == replicaCount - 1;
+    boolean hasAllReports = reports.size() == quorum.votingPeerIds().size();
     boolean hasIntactMajority =
         hasAllReports
             && reports.stream().filter(report -> !report.hasLostEntries()).count() >= majority;
@@ -86,17 +88,18 @@ final class DamageRepair {
       ReplicaGroup group, DataDirectory directory, DamagedStoreException damage)
       throws IOException {
     VolatileReplicaState memory = group.memory();
-    RecoveryGate gate = new RecoveryGate(group.getReplicaCount(), memory);
+    RecoveryGate gate = new RecoveryGate(group.members()::getQuorum, memory);
+    ShardMembers.View view = group.members().getView();
     List<ReplicaReport> reports = new ArrayList<>();
-    var forks = new ForkGuard(group.getOwnIndex(), new BranchFile(directory), null);
+    var forks = new ForkGuard(group.ownIndex(), new BranchFile(directory), null);
     try (ReplicaLinks links = new ReplicaLinks(group, forks)) {
-      for (int peerIndex : group.getPeerIndexes()) {
+      for (Replica voter : view.set().listVoters()) {
         try {
           reports.add(
               QuorumProber.callPeer(
-                  links, peerIndex, gate.createProbe(group.getOwnIndex(), LeaderView.NONE)));
+                  links, voter.index(), gate.createProbe(group.ownIndex(), LeaderView.NONE)));
         } catch (IOException | MalformedMessageException e) {
-          LOGGER.debug("Replica {} gave no report", peerIndex, e);
+          LOGGER.debug("Replica {} gave no report", voter.id(), e);
         }
       }
     }
@@ -106,9 +109,8 @@ final class DamageRepair {
     }
     LogSegments.LastEntry diskEntry =
         LogSegments.findLastEntry(directory.resolve(DataDirectory.RAFT_DIRECTORY));
-    Decision decision =
-        decideRepair(group.getReplicaCount(), diskEntry, memory.getBounds(), reports);
-    if (decision == Decision.REFUSE) {
+    Decision decision = decideRepair(view.quorum(), diskEntry, memory.getBounds(), reports);
+    if (decision == Decision.REFUSE || !view.equals(group.members().getView())) {
       throw new IOException(
           damage.getMessage()
               + "; the replica is rebuilt once others that hold all of its writes answer. If none"

@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.node.Replica;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -25,6 +27,7 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,11 +39,16 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
   private static final long RETRY_DELAY_MILLIS = 25;
+  private static final long UNUSED_INTERVAL_MILLIS = 250;
   private static final long HEARTBEAT_INTERVAL_MILLIS = 100;
   private static final long APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ShardStateMachine stateMachine;
+  private final Supplier<@Nullable Replica> currentPeer;
   private final Semaphore wakeUps = new Semaphore(0);
+
+  /** The replica that the follower's indexes describe. Null while its replica index is unused. */
+  private volatile @Nullable Replica peer;
 
   /** False until the follower has answered; it is then sent only heartbeats. */
   private boolean isReachable;
@@ -52,9 +60,12 @@ final class FollowerAppender extends LogAppenderBase {
       RaftServer.Division server,
       LeaderState state,
       FollowerInfo follower,
-      ShardStateMachine stateMachine) {
+      ShardStateMachine stateMachine,
+      Supplier<@Nullable Replica> currentPeer) {
     super(server, state, follower);
     this.stateMachine = stateMachine;
+    this.currentPeer = currentPeer;
+    peer = currentPeer.get();
   }
 
   @Override
@@ -62,6 +73,10 @@ final class FollowerAppender extends LogAppenderBase {
     while (isRunning()) {
       try {
         wakeUps.drainPermits();
+        if (!updatePeer()) {
+          Thread.sleep(UNUSED_INTERVAL_MILLIS);
+          continue;
+        }
         SnapshotInfo snapshot = isReachable ? shouldInstallSnapshot() : null;
         if (snapshot != null) {
           sendSnapshot(snapshot);
@@ -85,7 +100,7 @@ final class FollowerAppender extends LogAppenderBase {
   /** Ratis also calls this after each commit, of which the next append informs the follower. */
   @Override
   public void notifyLogAppender() {
-    if (shouldSendAppendEntries()) {
+    if (peer != null && shouldSendAppendEntries()) {
       wakeUps.release();
     }
   }
@@ -115,6 +130,19 @@ final class FollowerAppender extends LogAppenderBase {
   @Override
   public Comparator<Long> getCallIdComparator() {
     return CallId.getComparator();
+  }
+
+  /** Forgets the log of a replica that has been removed. Returns false if there is no follower. */
+  private boolean updatePeer() {
+    Replica previous = peer;
+    Replica current = currentPeer.get();
+    if (previous == null ? current != null : !previous.isSameMember(current)) {
+      getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+      getFollower().setNextIndex(getRaftLog().getNextIndex());
+      isReachable = false;
+      peer = current;
+    }
+    return current != null;
   }
 
   private void sendEntries() throws IOException {

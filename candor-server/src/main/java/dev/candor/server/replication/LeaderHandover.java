@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.replication.Quorum;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -127,8 +128,11 @@ final class LeaderHandover {
   }
 
   private boolean canPeersElectLeader() {
-    int reachableCount = group.getPeerIndexes().length - prober.getUnreachableIndexes().size();
-    return reachableCount > group.getReplicaCount() / 2;
+    Quorum quorum = group.members().getQuorum();
+    // The other of two voters needs this replica's vote.
+    return !quorum.isOnlyVoter()
+        && prober.countReachableVoters()
+            >= Math.min(quorum.getMajority(), quorum.votingPeerIds().size());
   }
 
   /** Asks a current follower to start an election, and waits for its result. */

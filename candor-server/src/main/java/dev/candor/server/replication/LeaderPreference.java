@@ -1,6 +1,6 @@
 package dev.candor.server.replication;
 
-import dev.candor.server.config.ReplicaConfig;
+import dev.candor.core.node.Replica;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /**
  * Spreads the leaders of all shards over their hosts. Every origin computes the same preferred
- * replica for each shard from the settings, and a leader on another host hands over to it.
+ * replica for each shard from their voters, and a leader on another host hands over to it.
  * Thread-safe.
  *
  * <p>Ratis's own priorities would do so at once, before the pending writes have ended, and would
@@ -23,12 +23,14 @@ final class LeaderPreference {
 
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** The indexes of the voters, and the position of the preferred one among them. */
+  private record Ranking(List<Integer> indexes, int preferredPosition, boolean isOnPreferredHost) {}
+
   private final int shard;
-  private final int replicaCount;
-  private final int preferredIndex;
-  private final boolean isOnPreferredHost;
+  private final int ownIndex;
   private final long startNanos;
   private final IntToLongFunction eligibleSinceNanos;
+  private volatile Ranking ranking;
   private long backoffNanos;
   private long attemptNanos;
 
@@ -38,35 +40,49 @@ final class LeaderPreference {
    * @param eligibleSinceNanos returns since when a peer could lead, or {@link Long#MAX_VALUE}
    */
   LeaderPreference(
-      List<List<ReplicaConfig>> shards,
+      List<List<Replica>> shards,
       int shard,
       int ownIndex,
       long startNanos,
       IntToLongFunction eligibleSinceNanos) {
-    List<ReplicaConfig> replicas = shards.get(shard);
     this.shard = shard;
+    this.ownIndex = ownIndex;
     this.startNanos = startNanos;
     this.eligibleSinceNanos = eligibleSinceNanos;
-    replicaCount = replicas.size();
-    preferredIndex = computePreferredIndexes(shards)[shard];
-    isOnPreferredHost = replicas.get(preferredIndex).host().equals(replicas.get(ownIndex).host());
+    ranking = createRanking(shards);
     attemptNanos = startNanos;
   }
 
+  /** Takes the voters of every shard after a change. */
+  void setVoters(List<List<Replica>> shards) {
+    ranking = createRanking(shards);
+  }
+
+  private Ranking createRanking(List<List<Replica>> shards) {
+    List<Replica> voters = shards.get(shard);
+    int position = computePreferredIndexes(shards)[shard];
+    String host = voters.get(position).address().host();
+    return new Ranking(
+        voters.stream().map(Replica::index).toList(),
+        position,
+        voters.stream()
+            .anyMatch(voter -> voter.index() == ownIndex && voter.address().host().equals(host)));
+  }
+
   /** Gives each shard in turn its first replica on a host with the fewest leaders so far. */
-  static int[] computePreferredIndexes(List<List<ReplicaConfig>> shards) {
+  static int[] computePreferredIndexes(List<List<Replica>> shards) {
     Map<String, Integer> leaderCounts = new HashMap<>();
     int[] indexes = new int[shards.size()];
     for (int shard = 0; shard < indexes.length; shard++) {
-      List<ReplicaConfig> replicas = shards.get(shard);
+      List<Replica> replicas = shards.get(shard);
       indexes[shard] =
           IntStream.range(0, replicas.size())
               .boxed()
               .min(
                   Comparator.comparing(
-                      index -> leaderCounts.getOrDefault(replicas.get(index).host(), 0)))
+                      index -> leaderCounts.getOrDefault(replicas.get(index).address().host(), 0)))
               .orElseThrow();
-      leaderCounts.merge(replicas.get(indexes[shard]).host(), 1, Integer::sum);
+      leaderCounts.merge(replicas.get(indexes[shard]).address().host(), 1, Integer::sum);
     }
     return indexes;
   }
@@ -81,7 +97,7 @@ final class LeaderPreference {
     if (!isWarm(electedNanos, nowNanos)
         || !isPreferredReady(nowNanos)
         || nowNanos - attemptNanos < backoffNanos
-        || followers.size() < replicaCount - 1) {
+        || followers.size() < ranking.indexes.size() - 1) {
       return false;
     }
     boolean isRepeat = backoffNanos > 0 && nowNanos - attemptNanos < 2 * MAX_BACKOFF_NANOS;
@@ -96,24 +112,33 @@ final class LeaderPreference {
    */
   Comparator<Integer> orderSuccessors(long nowNanos) {
     return Comparator.comparing(
-            (Integer index) -> index != preferredIndex || !isPreferredReady(nowNanos))
+            (Integer index) -> index != getPreferredIndex() || !isPreferredReady(nowNanos))
         .thenComparingLong(
             index -> Math.max(nowNanos - WARM_UP_NANOS, eligibleSinceNanos.applyAsLong(index)))
         .thenComparingInt(this::getRank);
   }
 
   int getPreferredIndex() {
-    return preferredIndex;
+    Ranking current = ranking;
+    return current.indexes.get(current.preferredPosition);
+  }
+
+  /** Returns whether a peer has been current for long enough to take over within a lease. */
+  boolean isWarmSuccessor(int index, long nowNanos) {
+    return isWarm(eligibleSinceNanos.applyAsLong(index), nowNanos);
   }
 
   /** Counts the steps from the preferred replica, in a direction that differs among its shards. */
   int getRank(int index) {
-    int direction = shard / replicaCount % 2 == 0 ? 1 : -1;
-    return Math.floorMod(direction * (index - preferredIndex), replicaCount);
+    Ranking current = ranking;
+    int voterCount = current.indexes.size();
+    int direction = shard / voterCount % 2 == 0 ? 1 : -1;
+    return Math.floorMod(
+        direction * (current.indexes.indexOf(index) - current.preferredPosition), voterCount);
   }
 
   private boolean isPreferredReady(long nowNanos) {
-    return !isOnPreferredHost && isWarm(eligibleSinceNanos.applyAsLong(preferredIndex), nowNanos);
+    return !ranking.isOnPreferredHost && isWarmSuccessor(getPreferredIndex(), nowNanos);
   }
 
   /** While all replicas start together, none is warmer than another, so nothing waits. */

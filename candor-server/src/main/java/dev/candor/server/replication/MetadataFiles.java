@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * Repairs the files beside the Raft log before Ratis opens them. They have no checksums, and Ratis
  * replaces one with an empty file if a write fails, as on a full disk.
  *
- * <p>None holds anything that is needed: the members come from the settings, and the {@link
- * RecoveryGate} allows no vote in a term in which one may have been lost.
+ * <p>None holds anything that is needed: the voters come from the {@link ShardMembers}, and the
+ * {@link RecoveryGate} allows no vote in a term in which one may have been lost.
  */
 final class MetadataFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataFiles.class);
@@ -28,6 +31,32 @@ final class MetadataFiles {
     return Files.exists(file)
         && Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
             .anyMatch(line -> line.startsWith("term=") && !line.matches("term=[01]"));
+  }
+
+  /** Renames the group's directory of a release that named it after the replica count. */
+  static void renameGroupDirectory(ReplicaGroup group, DataDirectory directory) throws IOException {
+    Path raftDirectory = Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY));
+    Path groupDirectory = raftDirectory.resolve(group.getGroupId().getUuid().toString());
+    int replicaCount = group.members().getSet().replicas().size();
+    Path formerDirectory =
+        raftDirectory.resolve(new UUID(replicaCount, group.getShard()).toString());
+    try (Stream<Path> files = Files.list(raftDirectory)) {
+      if (files.anyMatch(
+          file ->
+              Files.isDirectory(file)
+                  && !file.equals(groupDirectory)
+                  && !file.equals(formerDirectory))) {
+        throw directory.createReplicaCountError(replicaCount);
+      }
+    }
+    if (!group.members().isStored()
+        && (hasElectionTerm(formerDirectory) || hasElectionTerm(groupDirectory))) {
+      group.bootstrap().requireUnchangedReplicas();
+    }
+    if (!formerDirectory.equals(groupDirectory) && Files.exists(formerDirectory)) {
+      Files.move(formerDirectory, groupDirectory, StandardCopyOption.ATOMIC_MOVE);
+      DataDirectory.sync(raftDirectory);
+    }
   }
 
   static void repairFiles(DataDirectory directory, Path groupDirectory) throws IOException {

@@ -2,17 +2,18 @@ package dev.candor.server.replication;
 
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Replica;
 import dev.candor.core.wire.MalformedMessageException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,25 +51,21 @@ final class QuorumProber implements AutoCloseable {
   private final Parts parts;
   private final LeaseClock clock;
 
-  private final List<Thread> threads = new ArrayList<>();
+  private final Map<Integer, Thread> threadsByIndex = new ConcurrentHashMap<>();
+
+  /** By replica ID. */
   private final Map<Integer, Confirmation> confirmations = new HashMap<>();
-  private final Set<Integer> unreachableIndexes = ConcurrentHashMap.newKeySet();
+
+  private final Map<Integer, String> failuresById = new ConcurrentHashMap<>();
   private final Map<Integer, Long> eligibleSinceNanos = new ConcurrentHashMap<>();
-  private volatile Confirmation quorumConfirmation = new Confirmation(0, Stamps.NONE);
+  private final AtomicReference<Confirmation> quorumConfirmation =
+      new AtomicReference<>(new Confirmation(0, Stamps.NONE));
   private volatile boolean isClosed;
 
   QuorumProber(ReplicaGroup group, Parts parts, LeaseClock clock) {
     this.group = group;
     this.parts = parts;
     this.clock = clock;
-
-    for (int peerIndex : group.getPeerIndexes()) {
-      threads.add(
-          Thread.ofPlatform()
-              .name("replica-probe-" + peerIndex)
-              .daemon()
-              .unstarted(() -> runProbes(peerIndex)));
-    }
   }
 
   static ReplicaReport callPeer(ReplicaLinks links, int peerIndex, ReplicaProbe probe)
@@ -77,17 +74,34 @@ final class QuorumProber implements AutoCloseable {
     return ReplicaReport.decode(links.call(peerIndex, request, TIMEOUT));
   }
 
-  void start() {
-    threads.forEach(Thread::start);
+  /** Starts a thread for each peer that has none. */
+  void startThreads() {
+    for (Replica replica : group.members().getSet().replicas()) {
+      if (replica.index() != group.ownIndex()) {
+        threadsByIndex.computeIfAbsent(
+            replica.index(),
+            index ->
+                Thread.ofPlatform()
+                    .name("replica-probe-" + index)
+                    .daemon()
+                    .start(() -> runProbes(index)));
+      }
+    }
   }
 
   void startRound() {
-    threads.forEach(LockSupport::unpark);
+    threadsByIndex.values().forEach(LockSupport::unpark);
   }
 
   /** Returns the start of the last quorum round of {@code term}, without blocking. */
-  long getStampNanos(long term) {
-    Confirmation confirmation = quorumConfirmation;
+  long getStampNanos(long term, long nowNanos) {
+    ShardMembers.View view = group.members().getView();
+    if (view.quorum().isOnlyVoter()
+        && view.set().term() <= term
+        && getInfo().getCurrentTerm() == term) {
+      raiseQuorumConfirmation(new Confirmation(term, nowNanos));
+    }
+    Confirmation confirmation = quorumConfirmation.get();
     return confirmation.term == term ? confirmation.sendNanos : Stamps.NONE;
   }
 
@@ -98,11 +112,28 @@ final class QuorumProber implements AutoCloseable {
 
   /** Returns whether a majority answered one of the last few rounds, of any term. */
   boolean hasQuorum() {
-    return quorumConfirmation.sendNanos > clock.readNanos() - 3 * FOLLOWER_INTERVAL.toNanos();
+    return group.members().getQuorum().isOnlyVoter()
+        || quorumConfirmation.get().sendNanos > clock.readNanos() - 3 * FOLLOWER_INTERVAL.toNanos();
   }
 
-  List<Integer> getUnreachableIndexes() {
-    return unreachableIndexes.stream().sorted().toList();
+  /** Lists the IDs of the members whose last probe failed. */
+  List<Integer> listUnreachableIds() {
+    return group.members().getSet().replicas().stream()
+        .map(Replica::id)
+        .filter(failuresById::containsKey)
+        .toList();
+  }
+
+  /** Returns why the last probe of {@code peer} failed, or null. */
+  @Nullable String findFailure(Replica peer) {
+    return failuresById.get(peer.id());
+  }
+
+  /** Counts the other voters whose last probe did not fail. */
+  long countReachableVoters() {
+    return group.members().getQuorum().votingPeerIds().stream()
+        .filter(id -> !failuresById.containsKey(id))
+        .count();
   }
 
   @Override
@@ -112,9 +143,17 @@ final class QuorumProber implements AutoCloseable {
   }
 
   private void runProbes(int peerIndex) {
+    Replica lastPeer = null;
     while (!isClosed) {
+      Replica peer = group.findPeer(peerIndex);
+      if (lastPeer != null && !lastPeer.isSameMember(peer)) {
+        forgetPeer(lastPeer);
+      }
+      lastPeer = peer;
       try {
-        probePeer(peerIndex);
+        if (peer != null) {
+          probePeer(peer);
+        }
       } catch (RuntimeException e) {
         LOGGER.debug("The local log could not be read", e);
       }
@@ -123,20 +162,29 @@ final class QuorumProber implements AutoCloseable {
     }
   }
 
-  private void probePeer(int peerIndex) {
+  private synchronized void forgetPeer(Replica peer) {
+    confirmations.remove(peer.id());
+    failuresById.remove(peer.id());
+    eligibleSinceNanos.remove(peer.index());
+    parts.fitness.removePeer(peer.index());
+    parts.links.disconnect(peer.index());
+  }
+
+  private void probePeer(Replica peer) {
+    int peerIndex = peer.index();
     long sendNanos = clock.readNanos();
-    ReplicaReport report = fetchReport(peerIndex);
+    ReplicaReport report = fetchReport(peer);
     long term = getInfo().getCurrentTerm();
     if (report != null
         && report.state() != RecoveryGate.State.RECOVERING
         && report.bounds().term() <= term) {
       parts.transport.recordResponse(peerIndex);
-      addConfirmation(peerIndex, new Confirmation(term, sendNanos));
+      addConfirmation(peer.id(), new Confirmation(term, sendNanos));
     }
     LogBounds disk = parts.stateMachine.getBounds();
     boolean isCurrent = report != null && report.state() == RecoveryGate.State.CURRENT;
     if (report != null && isCurrent) {
-      parts.lag.addReport(peerIndex, sendNanos, report.bounds().max(disk));
+      parts.lag.addReport(peer.id(), sendNanos, report.bounds().max(disk));
     }
     if (report != null && isCurrent && !report.isLeaving()) {
       eligibleSinceNanos.putIfAbsent(peerIndex, sendNanos);
@@ -145,36 +193,58 @@ final class QuorumProber implements AutoCloseable {
       eligibleSinceNanos.remove(peerIndex);
       parts.fitness.removePeer(peerIndex);
     }
-    parts.gate.update(peerIndex, report, disk);
+    parts.gate.update(peer.id(), report, disk);
   }
 
-  private @Nullable ReplicaReport fetchReport(int peerIndex) {
+  private @Nullable ReplicaReport fetchReport(Replica peer) {
+    int peerIndex = peer.index();
     try {
-      ReplicaProbe probe =
-          parts.gate.createProbe(group.getOwnIndex(), parts.electionTimer.getView());
+      ReplicaProbe probe = parts.gate.createProbe(group.ownIndex(), parts.electionTimer.getView());
       ReplicaReport report = callPeer(parts.links, peerIndex, probe);
-      parts.electionTimer.recordReport(peerIndex, report);
-      if (unreachableIndexes.remove(peerIndex)) {
-        LOGGER.info("Replica {} answers", peerIndex);
+      if (!peer.isSameMember(group.findPeer(peerIndex))) {
+        return null;
+      }
+      if (peer.isVoter()) {
+        parts.electionTimer.recordReport(peerIndex, report);
+      }
+      if (failuresById.remove(peer.id()) != null) {
+        LOGGER.info("Replica {} answers", peer.id());
       }
       return report;
     } catch (IOException | MalformedMessageException e) {
       parts.links.disconnect(peerIndex);
-      if (unreachableIndexes.add(peerIndex) && !isClosed) {
+      if (peer.isSameMember(group.findPeer(peerIndex))
+          && failuresById.put(peer.id(), String.valueOf(e.getMessage())) == null
+          && !isClosed) {
         LOGGER.warn("Retrying until it is reachable: {}", e.getMessage());
       }
       return null;
     }
   }
 
-  private synchronized void addConfirmation(int peerIndex, Confirmation confirmation) {
-    confirmations.put(peerIndex, confirmation);
-    confirmations.values().stream()
-        .filter(other -> other.term == confirmation.term)
-        .sorted(Comparator.comparingLong(Confirmation::sendNanos).reversed())
-        .skip(group.getReplicaCount() / 2 - 1L)
-        .findFirst()
-        .ifPresent(quorum -> quorumConfirmation = quorum);
+  /**
+   * A set of a later term shows a successor, whose election the earlier answers may have missed.
+   */
+  private synchronized void addConfirmation(int peerId, Confirmation confirmation) {
+    confirmations.put(peerId, confirmation);
+    ShardMembers.View view = group.members().getView();
+    if (view.set().term() <= confirmation.term && !view.quorum().isOnlyVoter()) {
+      view.quorum().votingPeerIds().stream()
+          .flatMap(id -> Stream.ofNullable(confirmations.get(id)))
+          .filter(other -> other.term == confirmation.term)
+          .sorted(Comparator.comparingLong(Confirmation::sendNanos).reversed())
+          .skip(view.quorum().getRequiredPeerCount() - 1L)
+          .findFirst()
+          .ifPresent(this::raiseQuorumConfirmation);
+    }
+  }
+
+  private void raiseQuorumConfirmation(Confirmation confirmation) {
+    quorumConfirmation.updateAndGet(
+        last ->
+            last.term == confirmation.term && last.sendNanos > confirmation.sendNanos
+                ? last
+                : confirmation);
   }
 
   private DivisionInfo getInfo() {

@@ -1,6 +1,8 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.lease.LeaseClock;
+import dev.candor.core.node.Replica;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoredHistory;
@@ -8,6 +10,7 @@ import dev.candor.core.replication.BranchList;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.RocksStore;
 import dev.candor.server.store.ShardStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +21,9 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -42,6 +47,9 @@ final class RaftReplica implements AutoCloseable {
   private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKUP_TIMEOUT_MILLIS = 2_000;
 
+  /** The other replicas probe a member ten times as often, and reveal a disk with an old set. */
+  private static final long ONLY_VOTER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ReplicaGroup group;
   private final LeaseClock clock;
   private final ReplicationLag lag;
@@ -55,16 +63,38 @@ final class RaftReplica implements AutoCloseable {
   private final LeaderPreference preference;
   private final LeaderFitness fitness;
   private final LeaderHandover handover;
+  private final ReplicaChanger changer;
   private final DiskMonitor diskMonitor = new DiskMonitor();
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ElectionTimer electionTimer;
   private final ClientId clientId = ClientId.randomId();
+
+  /** Keeps a change of the replicas behind the commit in progress; see {@link #replayLog}. */
+  private final Lock entryLock = new ReentrantLock(true);
+
+  private final long recoverAloneNanos;
+  private long directoryChangeCount;
+
+  /** True from a recovery without reports until this replica leads. */
+  private boolean isRecoveredAlone;
+
   private volatile boolean isCaughtUp;
   private volatile boolean isRunning;
 
+  /**
+   * Starts the server.
+   *
+   * @param startNanos when this origin started
+   * @param borrowedStore the open store of a running single copy, or null
+   */
   RaftReplica(
-      ReplicaGroup group, DataDirectory directory, LeaseClock clock, Runnable changeListener)
+      ReplicaGroup group,
+      DataDirectory directory,
+      LeaseClock clock,
+      long startNanos,
+      @Nullable RocksStore borrowedStore,
+      Runnable changeListener)
       throws IOException {
     this.group = group;
     this.clock = clock;
@@ -73,44 +103,47 @@ final class RaftReplica implements AutoCloseable {
         Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY))
             .resolve(group.getGroupId().getUuid().toString());
     MetadataFiles.repairFiles(directory, groupDirectory);
-    gate = new RecoveryGate(group.getReplicaCount(), group.memory());
+    gate = new RecoveryGate(group.members()::getQuorum, group.memory());
     BranchFile branchFile = new BranchFile(directory);
     stateMachine =
-        new ShardStateMachine(
-            group.config(), directory, branchFile, changeListener, gate::recordTruncation);
-    forks = new ForkGuard(group.getOwnIndex(), branchFile, stateMachine);
+        new ShardStateMachine(group, directory, branchFile, changeListener, gate::recordTruncation);
+    if (borrowedStore != null) {
+      stateMachine.borrowStore(borrowedStore);
+    }
+    forks = new ForkGuard(group.ownIndex(), branchFile, stateMachine);
     branchCommitter = new BranchCommitter(this, stateMachine, branchFile, changeListener);
     links = new ReplicaLinks(group, forks);
     fitness =
-        new LeaderFitness(group.getOwnIndex(), group.config().isLoopbackOnly(), System.nanoTime());
+        new LeaderFitness(group.ownIndex(), group.config().isLoopbackOnly(), System.nanoTime());
     electionTimer =
         new ElectionTimer(getElectionTimeoutNanos(), clock::readNanos, this::claimsLeadership);
     transport =
         new RaftTransport(
-            group.getReplicaCount(),
+            group,
             links,
             gate,
             electionTimer,
             stateMachine,
             fitness,
             new SnapshotTransfers(groupDirectory));
-    lag = new ReplicationLag(group.getReplicaCount(), stateMachine::getLastAppliedTermIndex);
+    lag = new ReplicationLag(group.members()::getQuorum, stateMachine::getLastAppliedTermIndex);
     prober =
         new QuorumProber(
             group,
             new QuorumProber.Parts(
                 links, gate, electionTimer, stateMachine, transport, lag, fitness),
             clock);
+    directoryChangeCount = group.members().getDirectory().getChangeCount();
     preference =
         new LeaderPreference(
-            group.config().shards(),
+            listVotersByShard(),
             group.getShard(),
-            group.getOwnIndex(),
-            clock.readNanos(),
+            group.ownIndex(),
+            startNanos,
             prober::getEligibleSinceNanos);
     server =
         RaftServer.newBuilder()
-            .setServerId(ReplicaGroup.toPeerId(group.getOwnIndex()))
+            .setServerId(ReplicaGroup.toPeerId(group.ownIndex()))
             .setGroup(group.toRaftGroup())
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(stateMachine)
@@ -118,6 +151,7 @@ final class RaftReplica implements AutoCloseable {
             .setParameters(transport.toParameters())
             .build();
     try {
+      transport.installVoters(server.getDivision(group.getGroupId()));
       server.start();
       replayLog(stateMachine);
       gate.checkMemory(stateMachine.loadHistory(), stateMachine.getBounds());
@@ -133,8 +167,15 @@ final class RaftReplica implements AutoCloseable {
     }
     division = stateMachine.getDivision();
     handover = new LeaderHandover(group, division, transport, prober, preference, fitness, clock);
+    changer =
+        new ReplicaChanger(
+            group,
+            new ReplicaChanger.Parts(
+                this, links, transport, prober, preference, division.getRaftLog()),
+            clock);
+    recoverAloneNanos = clock.readNanos() + (borrowedStore == null ? ONLY_VOTER_WAIT_NANOS : 0);
     isRunning = true;
-    prober.start();
+    prober.startThreads();
     Thread.ofPlatform().name("replica-election").daemon().start(this::runElectionTimer);
   }
 
@@ -164,6 +205,10 @@ final class RaftReplica implements AutoCloseable {
         start.elapsedTimeMs());
   }
 
+  private List<List<Replica>> listVotersByShard() {
+    return group.members().getDirectory().listSets().stream().map(ReplicaSet::listVoters).toList();
+  }
+
   private long getElectionTimeoutNanos() {
     return group.config().replication().electionTimeout().toNanos();
   }
@@ -175,8 +220,8 @@ final class RaftReplica implements AutoCloseable {
     }
     DivisionInfo info = division.getInfo();
     return (info.isLeader()
-            || (info.isCandidate() && gate.hasVotedFor(info.getCurrentTerm(), group.getOwnIndex())))
-        && prober.getUnreachableIndexes().size() <= group.getReplicaCount() / 2;
+            || (info.isCandidate() && gate.hasVotedFor(info.getCurrentTerm(), group.ownIndex())))
+        && prober.countReachableVoters() >= group.members().getQuorum().getRequiredPeerCount();
   }
 
   void recordWakeUp(long nowNanos) {
@@ -203,13 +248,16 @@ final class RaftReplica implements AutoCloseable {
   private boolean tryStartElection() {
     synchronized (division) {
       LogBounds disk = stateMachine.getBounds();
-      if (!division.getInfo().isFollower()
+      ShardMembers.View view = group.members().getView();
+      if (!group.isMember(view)
+          || !view.quorum().isVoter()
+          || !division.getInfo().isFollower()
           || !division.getInfo().isAlive()
           || gate.getState() != RecoveryGate.State.CURRENT
           || !electionTimer.isCandidate(
-              group.getOwnIndex(),
+              group.ownIndex(),
               disk.lastEntry(),
-              group.getReplicaCount(),
+              view.quorum().getVoterCount(),
               this::getElectionRank)) {
         return false;
       }
@@ -222,7 +270,7 @@ final class RaftReplica implements AutoCloseable {
   /** Among equal logs, a replica in conflict is the last candidate. */
   private int getElectionRank(int index) {
     boolean isInConflict = fitness.getFitness(index) == LeaderFitness.IN_CONFLICT;
-    return preference.getRank(index) + (isInConflict ? group.getReplicaCount() : 0);
+    return preference.getRank(index) + (isInConflict ? Replica.INDEX_COUNT : 0);
   }
 
   /** Returns the term that this replica leads, having applied all earlier ones; otherwise 0. */
@@ -239,10 +287,18 @@ final class RaftReplica implements AutoCloseable {
     return branchCommitter.pollPreparedTerm();
   }
 
+  /** See {@link ShardStore#getLeaderIndex}. A removed replica names a voter, which knows better. */
   int getLeaderIndex() {
+    ShardMembers.View view = group.members().getView();
+    if (view.self() == null) {
+      return view.set().listVoters().getFirst().index();
+    }
     RaftPeerId leaderId = division.getInfo().getLeaderId();
     boolean isSilent = electionTimer.isExpired() && !division.getInfo().isLeader();
-    return leaderId == null || !isCaughtUp || isSilent
+    return leaderId == null
+            || !isCaughtUp
+            || isSilent
+            || !view.set().isVoter(ReplicaGroup.toIndex(leaderId))
         ? ShardStore.NO_LEADER
         : ReplicaGroup.toIndex(leaderId);
   }
@@ -256,6 +312,7 @@ final class RaftReplica implements AutoCloseable {
     if (!division.getInfo().isAlive()) {
       throw new IOException("the Raft server stopped");
     }
+    followMembers();
     group.history().setHasEntries(stateMachine.getLastAppliedTermIndex().getIndex() > 0);
     if (!isCaughtUp && gate.isReachedBy(stateMachine.getLastAppliedTermIndex())) {
       isCaughtUp = true;
@@ -267,30 +324,72 @@ final class RaftReplica implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether this origin has become a member under another index than this run's, or has
+   * recovered alone and then learned from a peer that it is not the only voter.
+   */
+  boolean needsRestart() {
+    ShardMembers.View view = group.members().getView();
+    return (view.self() != null && !group.isMember(view))
+        || (isRecoveredAlone && !view.quorum().isOnlyVoter());
+  }
+
+  private boolean isEmpty() {
+    return stateMachine.getBounds().lastEntry().getIndex() == 0;
+  }
+
+  private void followMembers() {
+    isRecoveredAlone &= getLeadingTerm() == 0;
+    ShardMembers.View view = group.members().getView();
+    long changeCount = group.members().getDirectory().getChangeCount();
+    if (changeCount != directoryChangeCount) {
+      directoryChangeCount = changeCount;
+      preference.setVoters(listVotersByShard());
+      prober.startThreads();
+    }
+    if (view.quorum().isOnlyVoter() && !isEmpty() && clock.readNanos() >= recoverAloneNanos) {
+      group.memory().setHistoryId(view.set().historyId());
+      isRecoveredAlone |= gate.getState() == RecoveryGate.State.RECOVERING;
+      gate.recoverAlone(stateMachine.getBounds());
+    }
+  }
+
   Map<String, Object> getDetails() {
     Map<String, Object> details = new LinkedHashMap<>();
     boolean isRecovering = gate.getState() == RecoveryGate.State.RECOVERING;
     details.put(
         "replica_state", isCurrent() ? "current" : isRecovering ? "recovering" : "catching_up");
+    Replica self = group.members().getView().self();
+    if (self == null || group.history().findExclusion().isPresent()) {
+      details.put("replica_state", "not_member");
+    } else {
+      details.put("replica_id", self.id());
+      details.put("replica_role", self.isVoter() ? "voter" : "learner");
+    }
     details.put("term", division.getInfo().getCurrentTerm());
     details.put("applied_index", stateMachine.getLastAppliedTermIndex().getIndex());
     List<BranchList.Branch> branches = forks.getList().branches();
     if (!branches.isEmpty()) {
       details.put("branch_id", "%016x".formatted(branches.getLast().id()));
     }
-    details.put("unreachable_replicas", prober.getUnreachableIndexes());
+    details.put("unreachable_replicas", prober.listUnreachableIds());
     if (!isCaughtUp
         && division.getInfo().getLeaderId() == null
-        && !prober.getUnreachableIndexes().isEmpty()) {
+        && !prober.listUnreachableIds().isEmpty()) {
       details.put(
           "problem",
           "this replica cannot prove that its disk is current until the replicas %s answer; start them, with empty data directories if their disks are lost"
-              .formatted(prober.getUnreachableIndexes()));
+              .formatted(prober.listUnreachableIds()));
     }
     if (transport.isDiverged() && !division.getInfo().isLeader()) {
       details.put(
           "problem",
           "this replica's directory has committed entries that the leader's log lacks, because the others continued from older disks. If it is the current one, stop all replicas and start each on its current directory; otherwise start this one on an empty directory");
+    }
+    if (group.members().getQuorum().isOnlyVoter() && isEmpty()) {
+      details.put(
+          "problem",
+          "this replica is its shard's only voter, and its log is missing; restore a backup");
     }
     String loss = findLoss();
     if (loss != null) {
@@ -324,6 +423,7 @@ final class RaftReplica implements AutoCloseable {
 
   boolean isCurrent() {
     return isCaughtUp
+        && group.isMember(group.members().getView())
         && !gate.isRolledBack()
         && lag.hasWritesBefore(clock.readNanos() - MAX_LAG_NANOS);
   }
@@ -345,7 +445,7 @@ final class RaftReplica implements AutoCloseable {
 
   StampAuthority createAuthority(long term) {
     prober.startRound();
-    return _ -> prober.getStampNanos(term);
+    return nowNanos -> prober.getStampNanos(term, nowNanos);
   }
 
   CommitLog createLog(long term) {
@@ -362,6 +462,15 @@ final class RaftReplica implements AutoCloseable {
 
   void announceLeaving() {
     gate.announceLeaving();
+  }
+
+  ReplicaChanger getChanger() {
+    return changer;
+  }
+
+  /** See {@link ShardStateMachine#takeOverStore}. */
+  void takeOverStore() throws IOException {
+    stateMachine.takeOverStore();
   }
 
   LeaderHandover getHandover() {
@@ -403,6 +512,15 @@ final class RaftReplica implements AutoCloseable {
    * Returns true once {@code proposal} is committed and applied; else its outcome may be unknown.
    */
   boolean replicate(Proposal proposal) throws InterruptedException {
+    entryLock.lockInterruptibly();
+    try {
+      return submitEntry(proposal);
+    } finally {
+      entryLock.unlock();
+    }
+  }
+
+  private boolean submitEntry(Proposal proposal) throws InterruptedException {
     if (proposal.fragment.changesKeys()) {
       gate.recordWrite();
     }

@@ -1,5 +1,7 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.node.Replica;
+import dev.candor.core.node.ReplicaSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -24,12 +27,14 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.Timestamp;
 
@@ -43,6 +48,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   static final int APPEND = 2;
   static final int SNAPSHOT = 3;
   static final int ELECT = 4;
+  static final int CHANGE = 5;
 
   private static final int MAX_LAG_ENTRIES = 4;
   private static final long MAX_LAG_MILLIS = 200;
@@ -66,6 +72,8 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
   }
 
+  private final ReplicaGroup group;
+  private final RaftVoters voters;
   private final ReplicaLinks links;
   private final RecoveryGate gate;
   private final ShardStateMachine stateMachine;
@@ -73,17 +81,22 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final VoteCounter voteCounter = new VoteCounter();
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-  private final AtomicIntegerArray runningCallCounts;
+  private final AtomicIntegerArray runningCallCounts = new AtomicIntegerArray(Replica.INDEX_COUNT);
+  private volatile ReplicaLinks.Handler changeHandler =
+      (_, _, _) -> {
+        throw new IOException("the replica is starting");
+      };
 
   RaftTransport(
-      int replicaCount,
+      ReplicaGroup group,
       ReplicaLinks links,
       RecoveryGate gate,
       ElectionTimer electionTimer,
       ShardStateMachine stateMachine,
       LeaderFitness fitness,
       SnapshotTransfers transfers) {
-    this.runningCallCounts = new AtomicIntegerArray(replicaCount);
+    this.group = group;
+    voters = new RaftVoters(group);
     this.links = links;
     this.gate = gate;
     this.stateMachine = stateMachine;
@@ -102,6 +115,19 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     return handler.isDiverged();
   }
 
+  /** Makes {@code division}, which has not started, use the shard's voters. */
+  void installVoters(RaftServer.Division division) {
+    DivisionInfo info = division.getInfo();
+    RatisInternals.replaceVoters(
+        division,
+        RaftVoters.ALL_PEERS,
+        () -> voters.listVoters(info.getCurrentTerm(), info.isLeader()));
+  }
+
+  void setChangeHandler(ReplicaLinks.Handler handler) {
+    changeHandler = handler;
+  }
+
   Parameters toParameters() {
     Parameters parameters = new Parameters();
     parameters.put(PARAMETER, this, RaftTransport.class);
@@ -110,14 +136,43 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   @Override
   public void start() throws IOException {
-    links.listen(handler);
+    links.listen(
+        (type, payload, callerList) -> {
+          if (type == ELECT && !group.members().getQuorum().isVoter()) {
+            throw new IOException("a learner is no candidate");
+          }
+          return (type == CHANGE ? changeHandler : handler).handle(type, payload, callerList);
+        });
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    ReplicaSet set = group.members().getSet();
+    if (!request.getPreVote() && request.getCandidateTerm() < set.term()) {
+      // Such a leader could commit nothing; see RaftVoters.
+      return handler.rejectVote(request).toBuilder().setTerm(set.term()).build();
+    }
     // A candidate votes for itself.
-    if (!handler.castVote(request)) {
+    if (set.historyId() == 0 || !handler.castVote(request)) {
       return handler.rejectVote(request);
+    }
+    RequestVoteReplyProto reply = collectVote(request);
+    // The reply may have brought a newer set, whose majority Ratis is not counting.
+    boolean isCounted =
+        request.getPreVote() || voters.isElectionCurrent(request.getCandidateTerm());
+    return isCounted || !reply.getServerReply().getSuccess() ? reply : handler.rejectVote(request);
+  }
+
+  private RequestVoteReplyProto collectVote(RequestVoteRequestProto request) throws IOException {
+    if (toPeerIndex(request.getServerRequest()) == RaftVoters.LOCAL_INDEX) {
+      gate.rememberBounds(stateMachine.getSyncedBounds());
+      ShardMembers.View view = group.members().getView();
+      RequestVoteReplyProto.Builder reply = RequestVoteReplyProto.newBuilder();
+      reply
+          .getServerReplyBuilder()
+          .setReplyId(request.getServerRequest().getReplyId())
+          .setSuccess(group.isMember(view) && view.quorum().isOnlyVoter());
+      return reply.build();
     }
     VoteReply reply = VoteReply.decode(call(request.getServerRequest(), VOTE, request));
     boolean isGranted = !request.getPreVote() && reply.message().getServerReply().getSuccess();
@@ -129,6 +184,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    group.members().saveFirstVersion();
     gate.recordLeadership(request.getLeaderTerm());
     return AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), APPEND, request));
   }
@@ -155,34 +211,43 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
     followers.put(follower.getId(), follower);
-    return new FollowerAppender(server, state, follower, stateMachine);
-  }
-
-  /** Returns the follower with the longest log. */
-  private FollowerInfo findBestFollower() {
-    return Collections.max(
-        followers.values(),
-        Comparator.comparingLong(FollowerInfo::getMatchIndex)
-            .thenComparing(FollowerInfo::getLastRpcResponseTime));
+    int index = ReplicaGroup.toIndex(follower.getId());
+    return new FollowerAppender(server, state, follower, stateMachine, () -> group.findPeer(index));
   }
 
   /**
-   * Lists the indexes of the followers that are about as current and responsive as the best one.
+   * Lists the indexes of the voting followers that are about as current and responsive as the best
+   * one.
    */
   List<Integer> listCurrentFollowers() {
-    if (followers.isEmpty()) {
+    List<FollowerInfo> candidates =
+        group.members().getSet().listVoters().stream()
+            .flatMap(
+                voter -> Stream.ofNullable(followers.get(ReplicaGroup.toPeerId(voter.index()))))
+            .toList();
+    if (candidates.isEmpty()) {
       return List.of();
     }
-    FollowerInfo best = findBestFollower();
+    FollowerInfo best =
+        Collections.max(
+            candidates,
+            Comparator.comparingLong(FollowerInfo::getMatchIndex)
+                .thenComparing(FollowerInfo::getLastRpcResponseTime));
     long minIndex = best.getMatchIndex() - MAX_LAG_ENTRIES;
     Timestamp minResponseTime = best.getLastRpcResponseTime().addTimeMs(-MAX_LAG_MILLIS);
-    return followers.values().stream()
+    return candidates.stream()
         .filter(
             follower ->
                 follower.getMatchIndex() >= minIndex
                     && follower.getLastRpcResponseTime().compareTo(minResponseTime) >= 0)
         .map(follower -> ReplicaGroup.toIndex(follower.getId()))
         .toList();
+  }
+
+  /** Returns the last index that {@code peer} has confirmed to this leader, or -1. */
+  long getMatchIndex(Replica peer) {
+    FollowerInfo follower = followers.get(ReplicaGroup.toPeerId(peer.index()));
+    return follower == null ? RaftLog.INVALID_LOG_INDEX : follower.getMatchIndex();
   }
 
   /**
@@ -211,7 +276,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     return links.getBindAddress();
   }
 
-  /** Addresses come from the settings, never from the log. */
+  /** Addresses come from the {@link ShardMembers}, never from the log. */
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {}
 
@@ -224,9 +289,13 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     links.close();
   }
 
+  private static int toPeerIndex(RaftRpcRequestProto header) {
+    return ReplicaGroup.toIndex(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
   private byte[] call(RaftRpcRequestProto header, int type, MessageLite request)
       throws IOException {
-    int peerIndex = ReplicaGroup.toIndex(RaftPeerId.valueOf(header.getReplyId()));
+    int peerIndex = toPeerIndex(header);
     gate.rememberBounds(stateMachine.getSyncedBounds());
     runningCallCounts.incrementAndGet(peerIndex);
     try {

@@ -3,9 +3,12 @@ package dev.candor.server.replication;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ExternalConfiguration;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.AwaitToRun;
@@ -55,6 +58,18 @@ final class RatisInternals {
       ((AwaitForSignal) findField(updater, "awaitForSignal").get(updater)).signal();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of Ratis has no field stopIndex", e);
+    }
+  }
+
+  /** See {@link ExternalConfiguration}. Must precede the start of the server. */
+  static void replaceVoters(
+      RaftServer.Division division, List<RaftPeer> allPeers, Supplier<List<RaftPeer>> voters) {
+    Object state = ExternalConfiguration.getServerState(division);
+    try {
+      findField(state, "configurationManager")
+          .set(state, new ExternalConfiguration(division, allPeers, voters));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis has no field configurationManager", e);
     }
   }
 

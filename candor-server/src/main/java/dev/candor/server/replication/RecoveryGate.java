@@ -1,8 +1,10 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.causal.Position;
+import dev.candor.core.node.Replica;
 import dev.candor.core.origin.StoredHistory;
 import dev.candor.core.replication.BranchList;
+import dev.candor.core.replication.Quorum;
 import dev.candor.server.store.ShardStore;
 import java.time.Instant;
 import java.util.HashMap;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  *       one.
  * </ul>
  *
+ * <p>Only the voters of the newest {@link ReplicaSet} count. Each reply has brought its sender's
+ * set, so this replica's is at least as new as any reporter's (journal/replica-changes.md).
+ *
  * <p>No source lowers the bounds below an entry that is known to have been synced.
  *
  * <p>If a majority has lost both disk and memory, later terms may have existed that no report
@@ -49,22 +54,30 @@ final class RecoveryGate {
     CURRENT
   }
 
-  private final int majority;
+  private final Supplier<Quorum> quorum;
   private final VolatileReplicaState memory;
+
+  /** By replica ID, which no other origin ever has. */
   private final Map<Integer, ReplicaReport> reports = new HashMap<>();
+
+  /** Read once for each decision, so that no count mixes two versions. */
+  private Quorum latestQuorum;
+
   private @Nullable LogBounds bounds;
   private LogBounds lastDisk = new LogBounds(0, LogBounds.NO_ENTRY);
   private boolean isCurrent;
   private boolean hasReplayedLog;
   private boolean isLeaving;
+  private boolean mayRecoverAlone;
   private long votedTerm;
   private int votedIndex;
   private long leaderTerm;
   private ShardStore.ServiceState serviceState = ShardStore.ServiceState.UNKNOWN;
 
-  RecoveryGate(int replicaCount, VolatileReplicaState memory) {
-    this.majority = replicaCount / 2 + 1;
+  RecoveryGate(Supplier<Quorum> quorum, VolatileReplicaState memory) {
+    this.quorum = quorum;
     this.memory = memory;
+    latestQuorum = quorum.get();
   }
 
   /**
@@ -165,29 +178,50 @@ final class RecoveryGate {
   }
 
   /** Takes a peer's report, or null if it did not answer, with the state of this replica's disk. */
-  synchronized void update(int peerIndex, @Nullable ReplicaReport report, LogBounds disk) {
-    lastDisk = disk;
-    reports.remove(peerIndex);
+  synchronized void update(int peerId, @Nullable ReplicaReport report, LogBounds disk) {
+    reports.remove(peerId);
     if (report != null) {
       if (report.registeredMemoryId() == 0 || report.registeredMemoryId() == memory.getId()) {
-        reports.put(peerIndex, report);
+        reports.put(peerId, report);
         memory.raiseAcceptedLossTerm(report.evidence().acceptedLossTerm());
       } else if (bounds == null && memory.getBounds() != null) {
         memory.replaceId();
         reports.clear();
       }
     }
+    updateBounds(disk);
+  }
+
+  /**
+   * Lets a shard's only voter, which can get no report, take the bounds from its disk and memory.
+   */
+  synchronized void recoverAlone(LogBounds disk) {
+    mayRecoverAlone = true;
+    updateBounds(disk);
+  }
+
+  private void updateBounds(LogBounds disk) {
+    lastDisk = disk;
+    latestQuorum = quorum.get();
+    reports
+        .keySet()
+        .removeIf(
+            id ->
+                !latestQuorum.votingPeerIds().contains(id)
+                    && !latestQuorum.learningPeerIds().contains(id));
     LogBounds proven = isCurrent ? null : findBounds(disk);
     if (proven != null) {
       if (bounds == null && memory.getBounds() == null) {
         long recoveredCount =
-            reports.values().stream().filter(peer -> peer.state() != State.RECOVERING).count();
+            streamVoterReports().filter(peer -> peer.state() != State.RECOVERING).count();
         memory.setMinElectionTerm(proven.term() + BranchList.JUMP_TERMS);
-        memory.setMinLeaderTerm(recoveredCount < majority ? memory.getMinElectionTerm() : 0);
+        memory.setMinLeaderTerm(
+            recoveredCount < latestQuorum.getMajority() ? memory.getMinElectionTerm() : 0);
       }
       if (memory.getBounds() == null && disk.lastEntry().getIndex() == 0) {
         // The lost disk may have held the other copy of an entry that a peer has lost too.
-        reports.values().forEach(peer -> memory.raiseSyncedEntry(peer.evidence().syncedEntry()));
+        streamVoterReports()
+            .forEach(peer -> memory.raiseSyncedEntry(peer.evidence().syncedEntry()));
       }
       if (isLossAcceptedByAll(memory.getSyncedEntry())) {
         memory.clearSyncedEntry();
@@ -207,6 +241,7 @@ final class RecoveryGate {
     LogBounds remembered = memory.getBounds();
     // Nothing is counted before the recovery, and the disk may be another one.
     if (remembered != null && bounds != null) {
+      memory.raiseSetVersion(quorum.get().version());
       memory.setBounds(remembered.max(synced));
       memory.raiseSyncedEntry(synced.lastEntry());
     }
@@ -236,16 +271,22 @@ final class RecoveryGate {
    * entries that no log holds, so that no leader can be elected; otherwise null.
    */
   synchronized @Nullable TermIndex findLostEntry() {
+    if (isCurrent && latestQuorum.isOnlyVoter()) {
+      // No report shows that the log has grown past lastDisk.
+      return null;
+    }
     LogBounds longest = combineReports(lastDisk);
     List<TermIndex> lostEntries =
         Stream.concat(
                 Stream.of(memory.getSyncedEntry()),
-                reports.values().stream().map(report -> report.evidence().syncedEntry()))
+                streamVoterReports().map(report -> report.evidence().syncedEntry()))
             .filter(entry -> entry.compareTo(longest.lastEntry()) > 0)
             .sorted()
             .toList();
-    return hasAllReports()
-            && (lostEntries.size() >= majority || isLongestLogIncomplete(longest.lastEntry()))
+    return latestQuorum.isVoter()
+            && hasAllReports()
+            && (lostEntries.size() >= latestQuorum.getMajority()
+                || isLongestLogIncomplete(longest.lastEntry()))
         ? lostEntries.getLast()
         : null;
   }
@@ -270,7 +311,7 @@ final class RecoveryGate {
 
   /** Returns the registered memory ID of each replica, with this one's own at {@code ownIndex}. */
   synchronized List<Long> listMemoryIds(int ownIndex) {
-    return IntStream.range(0, VolatileReplicaState.MAX_REPLICA_COUNT)
+    return IntStream.range(0, Replica.INDEX_COUNT)
         .mapToObj(index -> index == ownIndex ? memory.getId() : memory.getPeerId(index))
         .toList();
   }
@@ -349,7 +390,8 @@ final class RecoveryGate {
   /** Any replica can be the next leader, which must begin a new incarnation. */
   private boolean isLossAcceptedByAll(TermIndex entry) {
     return hasAllReports()
-        && reports.values().stream()
+        && memory.getAcceptedLossTerm() >= entry.getTerm()
+        && streamVoterReports()
             .allMatch(report -> report.evidence().acceptedLossTerm() >= entry.getTerm());
   }
 
@@ -362,7 +404,7 @@ final class RecoveryGate {
     List<Member> members =
         Stream.concat(
                 Stream.of(new Member(getState(), lastDisk.lastEntry(), memory.getSyncedEntry())),
-                reports.values().stream()
+                streamVoterReports()
                     .map(
                         peer ->
                             new Member(
@@ -371,7 +413,8 @@ final class RecoveryGate {
                                 peer.evidence().syncedEntry())))
             .toList();
     return members.stream().noneMatch(member -> member.state == State.RECOVERING)
-        && members.stream().filter(member -> member.state == State.CURRENT).count() < majority
+        && members.stream().filter(member -> member.state == State.CURRENT).count()
+            < latestQuorum.getMajority()
         && members.stream()
             .filter(member -> member.lastEntry.equals(longestEntry))
             .allMatch(
@@ -381,31 +424,40 @@ final class RecoveryGate {
   }
 
   private boolean hasAllReports() {
-    return reports.size() == 2 * (majority - 1);
+    return latestQuorum.isOnlyVoter()
+        ? mayRecoverAlone
+        : latestQuorum.hasAllWitnesses(reports.keySet());
+  }
+
+  /** A learner's last entry is no bound, because no candidate may have it. */
+  private Stream<ReplicaReport> streamVoterReports() {
+    return latestQuorum.votingPeerIds().stream().flatMap(id -> Stream.ofNullable(reports.get(id)));
   }
 
   private LogBounds combineReports(LogBounds disk) {
-    return reports.values().stream().map(ReplicaReport::bounds).reduce(disk, LogBounds::max);
+    return streamVoterReports().map(ReplicaReport::bounds).reduce(disk, LogBounds::max);
   }
 
   private @Nullable LogBounds findBounds(LogBounds disk) {
     LogBounds reported = combineReports(disk);
     List<ReplicaReport> currentReports =
-        reports.values().stream().filter(report -> report.state() == State.CURRENT).toList();
+        streamVoterReports().filter(report -> report.state() == State.CURRENT).toList();
     boolean hasLeader =
         currentReports.stream()
             .anyMatch(report -> report.evidence().leaderTerm() == reported.term());
-    if (hasAllReports() || (currentReports.size() >= majority && hasLeader)) {
+    if (hasAllReports() || (currentReports.size() >= latestQuorum.getMajority() && hasLeader)) {
       return reported;
     }
     long confirmationCount =
-        reports.values().stream()
+        streamVoterReports()
             .filter(report -> report.registeredMemoryId() == memory.getId())
             .count();
     LogBounds remembered = memory.getBounds();
     // The memory has the term of each entry that was stored while it existed.
     return remembered != null
-            && confirmationCount >= majority - 1
+            && !latestQuorum.isOnlyVoter()
+            && confirmationCount >= latestQuorum.getRequiredPeerCount()
+            && latestQuorum.version() >= memory.getSetVersion()
             && disk.lastEntry().getTerm() <= remembered.term()
         ? remembered.max(disk)
         : null;

@@ -1,22 +1,21 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Replica;
 import dev.candor.server.config.NodeConfig;
-import dev.candor.server.config.ReplicaConfig;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.transport.LinkShaper;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
@@ -24,14 +23,17 @@ import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of one shard's replicas, as one of them sees them. Replicas are identified by their
- * index, so a replacement may have another address.
+ * The settings and the shared state of one shard's replicas, as one of them sees them.
  *
+ * @param ownIndex the index under which one run of the Raft server takes part
  * @param credentials null for plaintext links
  * @param shaper null unless faults are injected
  */
 public record ReplicaGroup(
     NodeConfig config,
+    StoreBootstrap bootstrap,
+    ShardMembers members,
+    int ownIndex,
     ShardHistory history,
     VolatileReplicaState memory,
     @Nullable Credentials credentials,
@@ -39,20 +41,27 @@ public record ReplicaGroup(
   public static ReplicaGroup create(
       NodeConfig config,
       StoreBootstrap bootstrap,
+      ShardMembers members,
       @Nullable Credentials credentials,
       @Nullable LinkShaper shaper) {
-    ShardHistory history =
-        new ShardHistory(
-            bootstrap,
-            config.requireClusterId(),
-            config.origin().replica(),
-            config.shards().get(config.origin().shard()).size());
     return new ReplicaGroup(
         config,
-        history,
+        bootstrap,
+        members,
+        config.origin().replica(),
+        new ShardHistory(bootstrap, config.requireClusterId(), members),
         VolatileReplicaState.openInTmpfs(getMemoryFile(config)),
         credentials,
         shaper);
+  }
+
+  /**
+   * Returns whether this host's memory shows that the origin has been a replica of {@code
+   * historyId}.
+   */
+  static boolean hasBeenReplica(NodeConfig config, long historyId) {
+    Path file = getMemoryFile(config);
+    return Files.exists(file) && VolatileReplicaState.openInTmpfs(file).hasStoredSet(historyId);
   }
 
   static RaftPeerId toPeerId(int replicaIndex) {
@@ -67,20 +76,32 @@ public record ReplicaGroup(
     return config.origin().shard();
   }
 
-  int getOwnIndex() {
-    return config.origin().replica();
+  /** Returns this group for the next run. An origin that is no member keeps its index. */
+  ReplicaGroup withCurrentIndex() {
+    int index = members.getOwnIndex();
+    return new ReplicaGroup(
+        config,
+        bootstrap,
+        members,
+        index < 0 ? ownIndex : index,
+        history,
+        memory,
+        credentials,
+        shaper);
   }
 
-  ReplicaConfig getReplica(int replicaIndex) {
-    return config.shards().get(getShard()).get(replicaIndex);
+  /** Returns whether {@code view} lists this origin under the index of this run. */
+  boolean isMember(ShardMembers.View view) {
+    Replica self = view.self();
+    return self != null && self.index() == ownIndex;
   }
 
-  int getReplicaCount() {
-    return config.shards().get(getShard()).size();
-  }
-
-  int[] getPeerIndexes() {
-    return IntStream.range(0, getReplicaCount()).filter(index -> index != getOwnIndex()).toArray();
+  /**
+   * Returns the other replica with {@code index}; null if there is none, or this run is no member.
+   */
+  @Nullable Replica findPeer(int index) {
+    ShardMembers.View view = members.getView();
+    return index != ownIndex && isMember(view) ? view.set().findByIndex(index) : null;
   }
 
   private static Path getMemoryFile(NodeConfig config) {
@@ -88,16 +109,13 @@ public record ReplicaGroup(
     return config.replication().memoryDir().resolve("candor-replica-" + address);
   }
 
+  /** The first half was once the replica count, which is 3 in most directories of that time. */
   RaftGroupId getGroupId() {
-    return RaftGroupId.valueOf(new UUID(getReplicaCount(), getShard()));
+    return RaftGroupId.valueOf(new UUID(3, getShard()));
   }
 
   RaftGroup toRaftGroup() {
-    return RaftGroup.valueOf(
-        getGroupId(),
-        IntStream.range(0, getReplicaCount())
-            .mapToObj(index -> RaftPeer.newBuilder().setId(toPeerId(index)).build())
-            .toList());
+    return RaftGroup.valueOf(getGroupId(), RaftVoters.ALL_PEERS);
   }
 
   RaftProperties toRaftProperties(Path raftDirectory) {

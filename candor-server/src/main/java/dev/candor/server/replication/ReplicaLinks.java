@@ -1,13 +1,12 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Replica;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.replication.BranchList;
-import dev.candor.core.wire.MalformedMessageException;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.transport.LinkRule;
 import dev.candor.server.transport.LinkShaper;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,14 +40,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Blocking calls between the replicas of a shard, one at a time on each connection.
  *
- * <p>A connection begins with the protocol version, the shard, the replica count, the receiver's
- * index and the sender's index. Both ends then send a {@link HistoryClaim}. Each request and reply
- * is a type byte, a length and a payload. The sender's {@link BranchList} precedes it if that is
- * new to the connection, and both ends pass every call through the {@link ForkGuard}.
+ * <p>A connection begins with the protocol version and the shard. Both ends then send a {@link
+ * HistoryClaim}. Each request and reply is a type byte, a length and a payload. The sender's {@link
+ * BranchList} and {@link ReplicaSet} precede it if they are new to the connection. Both ends pass
+ * every call through the {@link ForkGuard}, store the newer set, and go on only if that lists both.
  */
 final class ReplicaLinks implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLinks.class);
-  private static final int PROTOCOL_VERSION = 0xCA_4D_52_05;
+  private static final int PROTOCOL_VERSION = 0xCA_4D_52_06;
   private static final int MAX_PAYLOAD_BYTES = 32 << 20;
   private static final int MAX_INBOUND_COUNT = 64;
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
@@ -57,10 +55,13 @@ final class ReplicaLinks implements AutoCloseable {
   private static final int IDLE_TIMEOUT_MILLIS = 60_000;
   private static final Duration CUT_DELAY = Duration.ofMillis(50);
   private static final Duration CONFLICT_DELAY = Duration.ofMillis(500);
+
+  /** Takes the place of a replica index for an origin that is to be added. */
+  private static final int CANDIDATE_INDEX = Replica.INDEX_COUNT;
+
   private static final int REPLY = 0;
   private static final int ERROR = 1;
   private static final int FORK = 2;
-  private static final int BRANCH_LIST = 0xFF;
 
   /** Answers a request. The message of an exception is sent to the caller. */
   interface Handler {
@@ -89,50 +90,7 @@ final class ReplicaLinks implements AutoCloseable {
     }
   }
 
-  /** A socket, which one thread uses at a time. */
-  private static final class Connection {
-    final Socket socket;
-    final DataInputStream input;
-    final DataOutputStream output;
-
-    /** The generation of the credentials under which the peer was last verified. */
-    long verifiedGeneration;
-
-    BranchList receivedList = BranchList.EMPTY;
-    private BranchList sentList = BranchList.EMPTY;
-
-    Connection(Socket socket) throws IOException {
-      socket.setTcpNoDelay(true);
-      // Closing a TLS socket would otherwise wait for a blocked writer.
-      socket.setSoLinger(true, 0);
-      this.socket = socket;
-      input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16));
-    }
-
-    void writeFrame(Frame frame, BranchList ownList) throws IOException {
-      if (ownList.size() != sentList.size()) {
-        new Frame(BRANCH_LIST, ownList.encode()).write(output);
-        sentList = ownList;
-      }
-      frame.write(output);
-    }
-
-    Frame readFrame() throws IOException {
-      Frame frame = Frame.read(input);
-      if (frame.type != BRANCH_LIST) {
-        return frame;
-      }
-      try {
-        receivedList = BranchList.decode(frame.payload);
-      } catch (MalformedMessageException e) {
-        throw new IOException("the peer's branch list is malformed: " + e.getMessage(), e);
-      }
-      return Frame.read(input);
-    }
-  }
-
-  private record IdleConnection(Connection connection, long idleNanos) {}
+  private record IdleConnection(ReplicaConnection connection, long idleNanos) {}
 
   private final ReplicaGroup group;
   private final ForkGuard forks;
@@ -145,14 +103,14 @@ final class ReplicaLinks implements AutoCloseable {
 
   /** For each replica; selects among the IP addresses of its host. */
   private final AtomicIntegerArray failedDialCounts =
-      new AtomicIntegerArray(VolatileReplicaState.MAX_REPLICA_COUNT);
+      new AtomicIntegerArray(Replica.INDEX_COUNT + 1);
 
   private final Semaphore inboundPermits = new Semaphore(MAX_INBOUND_COUNT);
 
   ReplicaLinks(ReplicaGroup group, ForkGuard forks) throws IOException {
     this.forks = forks;
     this.group = group;
-    for (int index = 0; index < group.getReplicaCount(); index++) {
+    for (int index = 0; index < Replica.INDEX_COUNT; index++) {
       idleConnections.add(new ConcurrentLinkedQueue<>());
     }
     tls = group.credentials() == null ? null : group.credentials().getClientContext();
@@ -163,7 +121,7 @@ final class ReplicaLinks implements AutoCloseable {
   }
 
   InetSocketAddress getBindAddress() {
-    int port = group.getReplica(group.getOwnIndex()).getReplicationAddress().port();
+    int port = group.members().getOwnEndpoints().replicationPort();
     return new InetSocketAddress(group.config().listen().host(), port);
   }
 
@@ -182,22 +140,26 @@ final class ReplicaLinks implements AutoCloseable {
    * Ratis stops.
    */
   byte[] call(int peerIndex, Frame request, Duration timeout) throws IOException {
-    Connection connection = null;
+    Replica peer = group.findPeer(peerIndex);
+    if (peer == null) {
+      throw new IOException("this origin has no peer with replica index " + peerIndex);
+    }
+    ReplicaConnection connection = null;
     Frame reply;
     String fork;
     try {
-      applyLinkRule(peerIndex, request);
-      connection = acquireConnection(peerIndex, timeout);
+      applyLinkRule(peer, request);
+      connection = acquireConnection(peer, timeout);
       connection.socket.setSoTimeout((int) timeout.toMillis());
       verifyPeer(connection);
-      connection.writeFrame(request, forks.getList());
+      connection.writeFrame(request, forks.getList(), group.members().getSet());
       reply = connection.readFrame();
       fork = forks.findFork(peerIndex, connection.receivedList);
     } catch (IOException e) {
       if (connection != null) {
         closeSocket(connection.socket);
       }
-      throw new IOException("replica " + peerIndex + " did not answer: " + e, e);
+      throw new IOException("replica " + peer.id() + " did not answer: " + e, e);
     }
     idleConnections.get(peerIndex).add(new IdleConnection(connection, System.nanoTime()));
     if (fork == null && reply.type == FORK) {
@@ -208,11 +170,29 @@ final class ReplicaLinks implements AutoCloseable {
       LockSupport.parkNanos(CONFLICT_DELAY.toNanos());
       throw new IOException("the data directories have forked: " + fork);
     }
+    exchangeSets(connection);
+    if (!peer.isSameMember(group.findPeer(peerIndex))) {
+      throw new IOException("replica " + peer.id() + " or this one is no longer a member");
+    }
     if (reply.type != REPLY) {
       String cause = new String(reply.payload, StandardCharsets.UTF_8);
-      throw new IOException("replica " + peerIndex + " refused the call: " + cause);
+      throw new IOException("replica " + peer.id() + " refused the call: " + cause);
     }
     return reply.payload;
+  }
+
+  /** Throws unless an origin of this shard that could copy it answers at {@code candidate}. */
+  void checkCandidate(Replica candidate, Duration timeout) throws IOException {
+    ReplicaConnection connection = openConnection(candidate, CANDIDATE_INDEX, timeout);
+    try {
+      verifyPeer(connection);
+      Optional<String> conflict = group.history().findConflict(candidate.address());
+      if (conflict.isPresent()) {
+        throw new IOException(conflict.get());
+      }
+    } finally {
+      closeSocket(connection.socket);
+    }
   }
 
   /** Fails the running calls to a replica. */
@@ -232,29 +212,50 @@ final class ReplicaLinks implements AutoCloseable {
     sockets.keySet().forEach(this::closeSocket);
   }
 
-  private Connection acquireConnection(int peerIndex, Duration timeout) throws IOException {
+  private ReplicaConnection acquireConnection(Replica peer, Duration timeout) throws IOException {
+    int peerIndex = peer.index();
     for (IdleConnection idle; (idle = idleConnections.get(peerIndex).poll()) != null; ) {
       if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idle.idleNanos)
-          < IDLE_TIMEOUT_MILLIS / 2) {
+              < IDLE_TIMEOUT_MILLIS / 2
+          && peer.hasEndpointsOf(idle.connection.getPeerEndpoints())) {
         return idle.connection;
       }
       closeSocket(idle.connection.socket);
     }
+    HistoryClaim ownClaim = group.history().getClaim();
+    ReplicaConnection connection = openConnection(peer, peerIndex, timeout);
+    if (!ownClaim.hasSameHistory(connection.getReceivedClaim())) {
+      closeSocket(connection.socket);
+      failedDialCounts.incrementAndGet(peerIndex);
+      Optional<String> conflict = group.history().findConflict(peer.address());
+      if (conflict.isPresent()) {
+        LockSupport.parkNanos(CONFLICT_DELAY.toNanos());
+      }
+      throw new IOException(
+          conflict.orElse("a replica without a history ID waits for all the others"));
+    }
+    return connection;
+  }
+
+  /** Dials {@code peer}, and exchanges the claims. */
+  private ReplicaConnection openConnection(Replica peer, int peerIndex, Duration timeout)
+      throws IOException {
     Socket socket = tls == null ? new Socket() : tls.getSocketFactory().createSocket();
     try {
       registerSocket(socket, peerIndex);
-      Address address = group.getReplica(peerIndex).getReplicationAddress();
+      Address address = peer.getReplicationAddress();
       InetAddress[] ipAddresses = InetAddress.getAllByName(address.host());
       InetAddress ipAddress =
           ipAddresses[Math.floorMod(failedDialCounts.get(peerIndex), ipAddresses.length)];
       socket.connect(new InetSocketAddress(ipAddress, address.port()), CONNECT_TIMEOUT_MILLIS);
-      Connection connection = new Connection(socket);
-      connection.output.write(createPreface(peerIndex));
-      connection.output.writeByte(group.getOwnIndex());
+      ReplicaConnection connection = new ReplicaConnection(socket);
+      connection.output.write(createPreface());
       socket.setSoTimeout((int) timeout.toMillis());
-      HistoryClaim ownClaim = group.history().getClaim();
-      ownClaim.write(connection.output);
-      checkHistory(peerIndex, ownClaim, receiveClaim(peerIndex, connection));
+      connection.writeClaim(group.history().getClaim());
+      Replica responder = receiveClaim(connection).sender();
+      if (!responder.hasEndpointsOf(peer)) {
+        throw new IOException(address + " belongs to the origin at " + responder.address());
+      }
       return connection;
     } catch (IOException e) {
       failedDialCounts.incrementAndGet(peerIndex);
@@ -264,7 +265,7 @@ final class ReplicaLinks implements AutoCloseable {
   }
 
   /** Neither an open connection nor a resumed session may outlive its certificate authority. */
-  private void verifyPeer(Connection connection) throws IOException {
+  private void verifyPeer(ReplicaConnection connection) throws IOException {
     Credentials credentials = group.credentials();
     if (credentials != null) {
       long generation = credentials.getGeneration();
@@ -275,36 +276,40 @@ final class ReplicaLinks implements AutoCloseable {
     }
   }
 
-  private HistoryClaim receiveClaim(int peerIndex, Connection connection) throws IOException {
-    if (peerIndex == group.getOwnIndex()) {
-      throw new IOException("the caller claims this replica's index");
+  private HistoryClaim receiveClaim(ReplicaConnection connection) throws IOException {
+    HistoryClaim claim = connection.readClaim();
+    if (claim.sender().address().equals(group.members().getOwnEndpoints().address())) {
+      throw new IOException("the peer claims this replica's address");
     }
-    HistoryClaim claim = HistoryClaim.read(connection.input);
-    group.history().addClaim(peerIndex, claim);
+    group.history().addClaim(claim);
     if (claim.hasSameHistory(group.history().getClaim())) {
       group.memory().setHistoryId(claim.historyId());
     }
     return claim;
   }
 
-  private void checkHistory(int peerIndex, HistoryClaim ownClaim, HistoryClaim peerClaim)
-      throws IOException {
-    if (!ownClaim.hasSameHistory(peerClaim)) {
-      Optional<String> conflict = group.history().findConflict(peerIndex);
-      if (conflict.isPresent()) {
-        LockSupport.parkNanos(CONFLICT_DELAY.toNanos());
-      }
+  /** Stores the peer's set if it is newer, and throws if neither set can replace the other. */
+  private void exchangeSets(ReplicaConnection connection) throws IOException {
+    ReplicaSet received = connection.getReceivedSet();
+    group.members().adoptSet(received);
+    ReplicaSet own = group.members().getSet();
+    if (received.version() == own.version()
+        && !received.equals(own)
+        && !received.hasMembersOf(own)) {
       throw new IOException(
-          conflict.orElse("a replica without a history ID waits for all the others"));
+          "%s lists the replicas %s, but %s lists %s; give both the same 'shards'"
+              .formatted(
+                  connection.getPeerEndpoints().address(),
+                  received.listAddresses(),
+                  group.members().getOwnEndpoints().address(),
+                  own.listAddresses()));
     }
   }
 
-  private byte[] createPreface(int receiverIndex) {
-    return ByteBuffer.allocate(4 * Integer.BYTES)
+  private byte[] createPreface() {
+    return ByteBuffer.allocate(2 * Integer.BYTES)
         .putInt(PROTOCOL_VERSION)
         .putInt(group.getShard())
-        .putInt(group.getReplicaCount())
-        .putInt(receiverIndex)
         .array();
   }
 
@@ -331,15 +336,14 @@ final class ReplicaLinks implements AutoCloseable {
     try {
       registerSocket(socket, -1);
       socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
-      Connection connection = new Connection(socket);
-      byte[] preface = createPreface(group.getOwnIndex());
+      ReplicaConnection connection = new ReplicaConnection(socket);
+      byte[] preface = createPreface();
       if (!Arrays.equals(connection.input.readNBytes(preface.length), preface)) {
-        throw new IOException("the caller has another protocol version or list of replicas");
+        throw new IOException("the caller has another protocol version or shard");
       }
-      int peerIndex = Objects.checkIndex(connection.input.readByte(), group.getReplicaCount());
-      HistoryClaim peerClaim = receiveClaim(peerIndex, connection);
+      HistoryClaim peerClaim = receiveClaim(connection);
       HistoryClaim ownClaim = group.history().getClaim();
-      ownClaim.write(connection.output);
+      connection.writeClaim(ownClaim);
       if (!ownClaim.hasSameHistory(peerClaim)) {
         // The caller closes first, because a reset could discard the claim.
         var _ = connection.input.read();
@@ -349,11 +353,11 @@ final class ReplicaLinks implements AutoCloseable {
       while (true) {
         Frame request = connection.readFrame();
         verifyPeer(connection);
-        Frame reply = createReply(peerIndex, request, connection.receivedList, handler);
-        applyLinkRule(peerIndex, reply);
-        connection.writeFrame(reply, forks.getList());
+        Frame reply = createReply(connection, request, handler);
+        applyLinkRule(peerClaim.sender(), reply);
+        connection.writeFrame(reply, forks.getList(), group.members().getSet());
       }
-    } catch (IOException | IndexOutOfBoundsException e) {
+    } catch (IOException e) {
       LOGGER.debug("The replication link from {} ended", socket.getRemoteSocketAddress(), e);
     } finally {
       closeSocket(socket);
@@ -361,22 +365,28 @@ final class ReplicaLinks implements AutoCloseable {
     }
   }
 
-  private Frame createReply(int peerIndex, Frame request, BranchList callerList, Handler handler) {
+  private Frame createReply(ReplicaConnection connection, Frame request, Handler handler) {
     try {
-      String fork = forks.findFork(peerIndex, callerList);
-      return fork == null
-          ? new Frame(REPLY, handler.handle(request.type, request.payload, callerList))
-          : new Frame(FORK, fork.getBytes(StandardCharsets.UTF_8));
+      Replica caller = connection.getReceivedSet().findByEndpoints(connection.getPeerEndpoints());
+      String fork = caller == null ? null : forks.findFork(caller.index(), connection.receivedList);
+      if (fork != null) {
+        return new Frame(FORK, fork.getBytes(StandardCharsets.UTF_8));
+      }
+      exchangeSets(connection);
+      if (caller == null || !caller.isSameMember(group.findPeer(caller.index()))) {
+        throw new IOException("the caller or this origin is no replica of the shard");
+      }
+      return new Frame(
+          REPLY, handler.handle(request.type, request.payload, connection.receivedList));
     } catch (IOException | RuntimeException e) {
       return new Frame(ERROR, e.toString().getBytes(StandardCharsets.UTF_8));
     }
   }
 
   /** Applies an injected cut, delay or bandwidth limit. */
-  private void applyLinkRule(int peerIndex, Frame frame) throws IOException {
+  private void applyLinkRule(Replica peer, Frame frame) throws IOException {
     LinkShaper shaper = group.shaper();
-    LinkRule rule =
-        shaper == null ? null : shaper.getRules().get(group.getReplica(peerIndex).getMeshAddress());
+    LinkRule rule = shaper == null ? null : shaper.getRules().get(peer.address());
     if (rule == null) {
       return;
     }

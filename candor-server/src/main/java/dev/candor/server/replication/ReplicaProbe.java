@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.node.Replica;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.store.ShardStore;
@@ -19,7 +20,7 @@ record ReplicaProbe(
   static ReplicaProbe decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     return new ReplicaProbe(
-        reader.readVarInt(VolatileReplicaState.MAX_REPLICA_COUNT - 1),
+        reader.readVarInt(Replica.INDEX_COUNT - 1),
         reader.readLong(),
         reader.readBoolean(),
         reader.readEnum(LeaderView.values()),

@@ -4,10 +4,10 @@ import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
+import dev.candor.server.store.RocksStore;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +33,7 @@ public final class ReplicatedStore implements ShardStore {
   private static final long RESTART_DELAY_MILLIS = 2_000;
 
   private final ReplicaGroup group;
+  private final long startNanos;
   private final DataDirectory directory;
   private final LeaseClock clock;
   private final Semaphore changes = new Semaphore(0);
@@ -47,7 +47,10 @@ public final class ReplicatedStore implements ShardStore {
   private @Nullable DamagedStoreException damage;
   private @Nullable Thread handoverThread;
 
-  public ReplicatedStore(ReplicaGroup group, DataDirectory directory, LeaseClock clock) {
+  /** Creates the store of an origin that started at {@code startNanos}. */
+  public ReplicatedStore(
+      ReplicaGroup group, DataDirectory directory, LeaseClock clock, long startNanos) {
+    this.startNanos = startNanos;
     this.group = group;
     this.directory = directory;
     this.clock = clock;
@@ -55,19 +58,37 @@ public final class ReplicatedStore implements ShardStore {
 
   @Override
   public void start(Listener listener) throws IOException {
-    Path raftDirectory = Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY));
-    String groupName = group.getGroupId().getUuid().toString();
-    try (Stream<Path> files = Files.list(raftDirectory)) {
-      if (files.anyMatch(file -> Files.isDirectory(file) && !file.endsWith(groupName))) {
-        throw directory.createReplicaCountError(group.getReplicaCount());
-      }
-    }
+    MetadataFiles.renameGroupDirectory(group, directory);
     try {
       replica = startReplica();
     } catch (DamagedStoreException e) {
       recordFailure(e);
     }
-    supervisor.execute(() -> superviseReplica(listener));
+    supervisor.execute(() -> superviseReplica(listener, 0));
+  }
+
+  /** Starts a Raft server on the open store of a single copy, and reports nothing yet. */
+  RaftReplica startOnBorrowedStore(RocksStore store) throws IOException {
+    return new RaftReplica(group, directory, clock, startNanos, store, changes::release);
+  }
+
+  /**
+   * Takes the result of {@link #startOnBorrowedStore}. {@code listener} already leads {@code term}.
+   */
+  void continueLeading(RaftReplica started, long term, Listener listener) {
+    replica = started;
+    supervisor.execute(() -> superviseReplica(listener, term));
+  }
+
+  /** Makes one attempt at {@code request}. Blocks. */
+  ReplicaAnswer submitRequest(ReplicaRequest request) {
+    RaftReplica current = replica;
+    return current == null
+        ? ReplicaAnswer.createFailure(
+            ReplicaAnswer.Outcome.UNAVAILABLE,
+            "this replica is restarting",
+            group.members().getSet())
+        : current.getChanger().submitRequest(request);
   }
 
   @Override
@@ -179,10 +200,11 @@ public final class ReplicatedStore implements ShardStore {
 
   private RaftReplica startReplica() throws IOException {
     if (damage != null) {
-      DamageRepair.discardFiles(group, directory, damage);
+      DamageRepair.discardFiles(group.withCurrentIndex(), directory, damage);
       damage = null;
     }
-    return new RaftReplica(group, directory, clock, changes::release);
+    return new RaftReplica(
+        group.withCurrentIndex(), directory, clock, startNanos, null, changes::release);
   }
 
   private void recordFailure(Exception cause) {
@@ -193,18 +215,20 @@ public final class ReplicatedStore implements ShardStore {
     LOGGER.error("Restarting the replica in {} ms: {}", RESTART_DELAY_MILLIS, cause.toString());
   }
 
-  private void superviseReplica(Listener listener) {
+  private void superviseReplica(Listener listener, long firstTerm) {
     try {
+      long reportedTerm = firstTerm;
       do {
         RaftReplica started = replica;
         try (RaftReplica current = started == null ? startReplica() : started) {
           replica = current;
           failure = null;
-          reportLeadership(current, listener);
+          reportLeadership(current, listener, reportedTerm);
         } catch (IOException | RuntimeException e) {
           recordFailure(e);
         }
-      } while (!closed.await(RESTART_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+        reportedTerm = 0;
+      } while (!closed.await(failure == null ? 0 : RESTART_DELAY_MILLIS, TimeUnit.MILLISECONDS));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -222,14 +246,18 @@ public final class ReplicatedStore implements ShardStore {
                 });
   }
 
-  private void reportLeadership(RaftReplica current, Listener listener)
+  /**
+   * Returns when the store is closed, or the replica {@linkplain RaftReplica#needsRestart needs a
+   * restart}.
+   */
+  private void reportLeadership(RaftReplica current, Listener listener, long firstTerm)
       throws IOException, InterruptedException {
-    long reportedTerm = 0;
-    long electedNanos = 0;
+    long reportedTerm = firstTerm;
+    long electedNanos = clock.readNanos();
     boolean wasCurrent = false;
     String reportedLoss = null;
     try {
-      while (closed.getCount() > 0) {
+      while (closed.getCount() > 0 && !current.needsRestart()) {
         long term = current.pollPreparedTerm();
         current.checkProgress();
         if (!wasCurrent && current.isCurrent()) {
@@ -245,6 +273,7 @@ public final class ReplicatedStore implements ShardStore {
           reportedTerm = term;
           listener.onLeadershipEnded();
           if (term > 0) {
+            group.members().saveFirstVersion();
             electedNanos = clock.readNanos();
             LOGGER.info("Elected leader of shard {} for term {}", group.getShard(), term);
             listener.onLeadershipStarted(current.createLog(term), current.createAuthority(term));
@@ -252,8 +281,12 @@ public final class ReplicatedStore implements ShardStore {
         }
         current.updateFitness(nodeFitness);
         current.setServiceState(term > 0 ? serviceState : ServiceState.UNKNOWN);
+        current.getChanger().poll(term, serviceState == ServiceState.SERVING);
+        boolean isRemovalPending = current.getChanger().takeHandoverRequest() && term > 0;
         if (handoverThread == null || !handoverThread.isAlive()) {
-          switch (current.getHandover().decideHandover(term > 0 ? electedNanos : Long.MAX_VALUE)) {
+          switch (isRemovalPending
+              ? LeaderHandover.Decision.HAND_OVER_BETWEEN_WRITES
+              : current.getHandover().decideHandover(term > 0 ? electedNanos : Long.MAX_VALUE)) {
             case HAND_OVER_BETWEEN_WRITES -> startHandover(handoverAction);
             case HAND_OVER_IMMEDIATELY -> startHandover(this::transferLeadership);
             case KEEP_LEADERSHIP -> {}

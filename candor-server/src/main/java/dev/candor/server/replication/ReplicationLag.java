@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.replication.Quorum;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -14,7 +15,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 final class ReplicationLag {
   private record Report(long sendNanos, LogBounds bounds) {}
 
-  private final int requiredPeerCount;
+  private final Supplier<Quorum> quorum;
   private final Supplier<TermIndex> appliedEntry;
 
   /** For each peer, the oldest report that is not reached: a busy log never reaches the newest. */
@@ -22,21 +23,24 @@ final class ReplicationLag {
 
   private final Map<Integer, Long> reachedNanos = new HashMap<>();
 
-  ReplicationLag(int replicaCount, Supplier<TermIndex> appliedEntry) {
-    this.requiredPeerCount = replicaCount / 2;
+  ReplicationLag(Supplier<Quorum> quorum, Supplier<TermIndex> appliedEntry) {
+    this.quorum = quorum;
     this.appliedEntry = appliedEntry;
   }
 
   /** Takes bounds on a peer's log and on this replica's, both read after {@code sendNanos}. */
-  synchronized void addReport(int peerIndex, long sendNanos, LogBounds bounds) {
+  synchronized void addReport(int peerId, long sendNanos, LogBounds bounds) {
     removeReachedReports();
-    pendingReports.putIfAbsent(peerIndex, new Report(sendNanos, bounds));
+    pendingReports.putIfAbsent(peerId, new Report(sendNanos, bounds));
   }
 
   synchronized boolean hasWritesBefore(long instantNanos) {
     removeReachedReports();
-    return reachedNanos.values().stream().filter(nanos -> nanos >= instantNanos).count()
-        >= requiredPeerCount;
+    Quorum current = quorum.get();
+    return current.votingPeerIds().stream()
+            .filter(id -> reachedNanos.getOrDefault(id, Long.MIN_VALUE) >= instantNanos)
+            .count()
+        >= current.getRequiredPeerCount();
   }
 
   private void removeReachedReports() {

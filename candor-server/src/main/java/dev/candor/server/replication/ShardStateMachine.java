@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.ShardMetadata;
 import dev.candor.core.origin.StandbyKeyIndex;
@@ -68,7 +69,11 @@ final class ShardStateMachine extends BaseStateMachine
 
   private static final long POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /** Exceeds the first index of any copy of a single copy's disk, which thus gets a snapshot. */
+  private static final long BORROWED_INDEX_OFFSET = 1L << 32;
+
   private final NodeConfig config;
+  private final ShardMembers members;
   private final DataDirectory directory;
   private final BranchFile branchFile;
   private final Runnable changeListener;
@@ -83,6 +88,10 @@ final class ShardStateMachine extends BaseStateMachine
   private volatile @Nullable RocksStore store;
   private volatile @Nullable IOException failure;
   private volatile long earliestSnapshotNanos = System.nanoTime();
+
+  /** Whether {@link #store} still belongs to a single copy, which writes to it too. */
+  private volatile boolean isStoreBorrowed;
+
   private long lastCommitTerm;
   private long snapshotIndex;
   private volatile long postponedSnapshotBytes;
@@ -93,17 +102,31 @@ final class ShardStateMachine extends BaseStateMachine
    * @param truncationListener receives what will remain before entries are removed from the disk
    */
   ShardStateMachine(
-      NodeConfig config,
+      ReplicaGroup group,
       DataDirectory directory,
       BranchFile branchFile,
       Runnable changeListener,
       Consumer<LogBounds> truncationListener) {
     this.truncationListener = truncationListener;
-    this.config = config;
+    config = group.config();
+    members = group.members();
     this.directory = directory;
     this.branchFile = branchFile;
     this.changeListener = changeListener;
     schedule = new FlushSchedule(config.replication().snapshotEntries(), System.nanoTime());
+  }
+
+  /** Begins the log on the open store of a running single copy. Must precede the server's start. */
+  void borrowStore(RocksStore openStore) {
+    store = openStore;
+    isStoreBorrowed = true;
+  }
+
+  /** Takes the first snapshot that has all of the single copy's commits, which must have ended. */
+  void takeOverStore() throws IOException {
+    getStore().write(encodePosition(getLastAppliedTermIndex()));
+    addSnapshot();
+    isStoreBorrowed = false;
   }
 
   @Override
@@ -129,10 +152,12 @@ final class ShardStateMachine extends BaseStateMachine
 
   @Override
   public synchronized void reinitialize() throws IOException {
-    closeStore();
-    getSnapshots().refresh();
-    getSnapshots().restoreLatest(directory.resolve(DataDirectory.STORE_DIRECTORY));
-    store = openStore();
+    if (!isStoreBorrowed) {
+      closeStore();
+      getSnapshots().refresh();
+      getSnapshots().restoreLatest(directory.resolve(DataDirectory.STORE_DIRECTORY));
+      store = openStore();
+    }
     saveStoredBranches();
     pendingData = ByteString.EMPTY;
     var _ = standbyIndex.takeIndex();
@@ -158,7 +183,10 @@ final class ShardStateMachine extends BaseStateMachine
             ? own
             : null;
     CommitFragment fragment = proposal == null ? CommitFragment.decode(entry) : proposal.fragment;
-    if (fragment != null) {
+    ReplicaSet replicas = fragment == null ? null : fragment.findReplicaSet();
+    if (replicas != null) {
+      applyReplicaSet(replicas);
+    } else if (fragment != null) {
       applyFragment(fragment, TermIndex.valueOf(entry));
     }
     schedule.recordCommit(fragment == null ? 0 : fragment.data().size(), System.nanoTime());
@@ -176,7 +204,7 @@ final class ShardStateMachine extends BaseStateMachine
    */
   @Override
   public long takeSnapshot() {
-    if (isSnapshotDue() && isTakingSnapshot.compareAndSet(false, true)) {
+    if (!isStoreBorrowed && isSnapshotDue() && isTakingSnapshot.compareAndSet(false, true)) {
       schedule.beginInterval();
       snapshotThread.execute(this::runSnapshot);
     }
@@ -393,6 +421,17 @@ final class ShardStateMachine extends BaseStateMachine
     }
   }
 
+  /** No snapshot holds the set, because a replica has its leader's before it takes a snapshot. */
+  private void applyReplicaSet(ReplicaSet replicas) {
+    try {
+      members.adoptSet(replicas);
+      changeListener.run();
+    } catch (IOException e) {
+      recordFailure(e);
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void saveStoredBranches() throws IOException {
     try (StoreSnapshot view = getStore().openSnapshot()) {
       branchFile.extendList(BranchList.load(view));
@@ -404,13 +443,16 @@ final class ShardStateMachine extends BaseStateMachine
    * more writes gets a later position, so it wins the first election and is sent to the others.
    */
   private void createFirstSnapshot() throws IOException {
-    store = openStore();
+    if (!isStoreBorrowed) {
+      store = openStore();
+    }
     try (StoreSnapshot view = getStore().openSnapshot()) {
-      if (view.get(StoreKeys.forAppliedEntry()) == null) {
+      if (isStoreBorrowed || view.get(StoreKeys.forAppliedEntry()) == null) {
         // A store that has served without writes still differs from an empty one.
         long minIndex = view.get(StoreKeys.forEpochChain()) == null ? 0 : 1;
         long index = Math.max(minIndex, ShardMetadata.load(view).getWriteCount());
-        TermIndex position = TermIndex.valueOf(FIRST_TERM, index);
+        TermIndex position =
+            TermIndex.valueOf(FIRST_TERM, index + (isStoreBorrowed ? BORROWED_INDEX_OFFSET : 0));
         getStore().write(encodePosition(position));
       }
     }
@@ -452,7 +494,7 @@ final class ShardStateMachine extends BaseStateMachine
   }
 
   private void closeStore() {
-    if (store != null) {
+    if (store != null && !isStoreBorrowed) {
       getStore().close();
     }
   }

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Undoes the start of a single copy's directory as a replica that never had a leader. */
-public final class UnusedRaftLog {
+final class UnusedRaftLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnusedRaftLog.class);
 
   private UnusedRaftLog() {}
@@ -23,7 +23,7 @@ public final class UnusedRaftLog {
    * Deletes the Raft directory if it holds at most the first snapshot of a store that has served,
    * and no later term. No other replica can then have that store, or a write that it lacks.
    */
-  public static void deleteIfPresent(DataDirectory directory) throws IOException {
+  static void deleteIfPresent(DataDirectory directory) throws IOException {
     Path raftDirectory = directory.resolve(DataDirectory.RAFT_DIRECTORY);
     if (Files.notExists(raftDirectory)) {
       return;

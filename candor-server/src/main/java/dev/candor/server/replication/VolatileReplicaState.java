@@ -2,6 +2,7 @@ package dev.candor.server.replication;
 
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Lineage;
+import dev.candor.core.node.Replica;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -27,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * a disk they can be lost but not restored to an earlier state. Not thread-safe.
  */
 final class VolatileReplicaState {
-  static final int MAX_REPLICA_COUNT = 5;
+  /** The IDs of further peers follow all other slots, whose layout outlives an upgrade. */
+  private static final int FIRST_PEER_COUNT = 5;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(VolatileReplicaState.class);
   private static final VarHandle SLOTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
@@ -36,7 +38,7 @@ final class VolatileReplicaState {
   private static final int ENTRY_TERM_SLOT = 2;
   private static final int ENTRY_INDEX_SLOT = 3;
   private static final int FIRST_PEER_SLOT = 4;
-  private static final int HISTORY_SLOT = FIRST_PEER_SLOT + MAX_REPLICA_COUNT;
+  private static final int HISTORY_SLOT = FIRST_PEER_SLOT + FIRST_PEER_COUNT;
   private static final int SYNCED_TERM_SLOT = HISTORY_SLOT + 1;
   private static final int SYNCED_INDEX_SLOT = HISTORY_SLOT + 2;
   private static final int ACCEPTED_LOSS_SLOT = HISTORY_SLOT + 3;
@@ -48,7 +50,9 @@ final class VolatileReplicaState {
   private static final int WRITE_EPOCH_SLOT = HISTORY_SLOT + 9;
   private static final int WRITE_COUNT_SLOT = HISTORY_SLOT + 10;
   private static final int WRITE_TICK_SLOT = HISTORY_SLOT + 11;
-  private static final int SLOT_COUNT = WRITE_TICK_SLOT + 1;
+  private static final int SET_VERSION_SLOT = HISTORY_SLOT + 12;
+  private static final int FURTHER_PEER_SLOT = HISTORY_SLOT + 13;
+  private static final int SLOT_COUNT = FURTHER_PEER_SLOT + Replica.INDEX_COUNT - FIRST_PEER_COUNT;
 
   private final MemorySegment segment;
 
@@ -152,6 +156,19 @@ final class VolatileReplicaState {
     }
   }
 
+  /** Returns the latest version of the {@link ReplicaSet} under which the bounds were raised. */
+  long getSetVersion() {
+    return getSlot(SET_VERSION_SLOT);
+  }
+
+  boolean hasStoredSet(long historyId) {
+    return getSlot(HISTORY_SLOT) == historyId && getSetVersion() > 0;
+  }
+
+  void raiseSetVersion(long version) {
+    setSlot(SET_VERSION_SLOT, Math.max(version, getSetVersion()));
+  }
+
   void clearSyncedEntry() {
     setSlot(SYNCED_TERM_SLOT, 0);
     setSlot(SYNCED_INDEX_SLOT, 0);
@@ -235,6 +252,7 @@ final class VolatileReplicaState {
 
   private void clearBounds() {
     setSlot(TERM_SLOT, 0);
+    setSlot(SET_VERSION_SLOT, 0);
     clearSyncedEntry();
     setSlot(NO_WRITES_SLOT, 1);
   }
@@ -252,11 +270,17 @@ final class VolatileReplicaState {
   }
 
   long getPeerId(int replicaIndex) {
-    return getSlot(FIRST_PEER_SLOT + replicaIndex);
+    return getSlot(getPeerSlot(replicaIndex));
   }
 
   void setPeerId(int replicaIndex, long memoryId) {
-    setSlot(FIRST_PEER_SLOT + replicaIndex, memoryId);
+    setSlot(getPeerSlot(replicaIndex), memoryId);
+  }
+
+  private static int getPeerSlot(int replicaIndex) {
+    return replicaIndex < FIRST_PEER_COUNT
+        ? FIRST_PEER_SLOT + replicaIndex
+        : FURTHER_PEER_SLOT + replicaIndex - FIRST_PEER_COUNT;
   }
 
   private long getSlot(int slot) {

@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.node.Replica;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.apache.ratis.protocol.RaftPeerId;
  * then registers a new memory ID with the three others, so no later vote agrees with the lost one.
  */
 record VoteReply(List<Long> memoryIds, RequestVoteReplyProto message) {
-  private static final int HEADER_BYTES = VolatileReplicaState.MAX_REPLICA_COUNT * Long.BYTES;
+  private static final int HEADER_BYTES = Replica.INDEX_COUNT * Long.BYTES;
 
   static VoteReply decode(byte[] encoded) throws IOException {
     if (encoded.length < HEADER_BYTES) {
@@ -22,7 +23,7 @@ record VoteReply(List<Long> memoryIds, RequestVoteReplyProto message) {
     }
     ByteBuffer buffer = ByteBuffer.wrap(encoded);
     return new VoteReply(
-        Stream.generate(buffer::getLong).limit(VolatileReplicaState.MAX_REPLICA_COUNT).toList(),
+        Stream.generate(buffer::getLong).limit(Replica.INDEX_COUNT).toList(),
         RequestVoteReplyProto.parseFrom(buffer));
   }
 

@@ -4,10 +4,10 @@ import dev.candor.core.replication.StarvationDetector;
 import java.util.concurrent.locks.LockSupport;
 
 /** The sleeping thread whose wake-ups a {@link StarvationDetector} counts. */
-public final class WakeUpMonitor implements AutoCloseable {
+final class WakeUpMonitor implements AutoCloseable {
   private volatile boolean isClosed;
 
-  public WakeUpMonitor(ReplicatedStore store) {
+  WakeUpMonitor(ReplicatedStore store) {
     Thread.ofPlatform().name("replica-cpu").daemon().start(() -> reportWakeUps(store));
   }
 

@@ -27,7 +27,7 @@ public final class RegionMemory {
   private record Region(List<Contact> contacts, long lastMessageNanos) {}
 
   private final Network network;
-  private final List<Address> origins;
+  private final Topology topology;
   private final String ownRegion;
   private final Map<String, Region> regions = new HashMap<>();
   private int originIndex;
@@ -38,7 +38,7 @@ public final class RegionMemory {
   public RegionMemory(Network network, Topology topology, String ownRegion) {
     this.network = network;
     this.ownRegion = ownRegion;
-    origins = topology.origins().stream().flatMap(List::stream).toList();
+    this.topology = topology;
   }
 
   /**
@@ -56,6 +56,8 @@ public final class RegionMemory {
     if (count > 0 && (count != sentEdgeCount || nowNanos >= nextRequestNanos)) {
       nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
       sentEdgeCount = count;
+      List<Address> origins = topology.origins().stream().flatMap(List::stream).toList();
+      originIndex %= origins.size();
       network.send(origins.get(originIndex), new StatusMessage.RegionSize(count));
       network.send(origins.get(originIndex), new StatusMessage.Request(REQUEST_ID, false));
       originIndex = (originIndex + 1) % origins.size();

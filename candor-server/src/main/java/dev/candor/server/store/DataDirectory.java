@@ -2,12 +2,15 @@ package dev.candor.server.store;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The locked data directory of one replica. */
 public final class DataDirectory implements AutoCloseable {
@@ -55,6 +58,19 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Appends a space and the CRC-32C of {@code text}. */
+  public static String addChecksum(String text) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(StandardCharsets.ISO_8859_1));
+    return "%s %08x".formatted(text, checksum.getValue());
+  }
+
+  /** Reverses {@link #addChecksum}, or returns null if the checksum is wrong. */
+  public static @Nullable String removeChecksum(String line) {
+    String text = line.substring(0, Math.max(0, line.lastIndexOf(' ')));
+    return line.equals(addChecksum(text)) ? text : null;
+  }
+
   public Path resolve(String name) {
     return root.resolve(name);
   }
@@ -69,7 +85,7 @@ public final class DataDirectory implements AutoCloseable {
 
   public IOException createReplicaCountError(int replicaCount) {
     return new IOException(
-        "the data directory %s belongs to a shard with a replica count other than %d; change the count with 'candor store backup' and 'candor store restore'"
+        "the data directory %s belongs to a shard with a replica count other than %d; start it with its former 'shards', and change the count with 'candor shard add-replica' or 'remove-replica'"
             .formatted(root, replicaCount));
   }
 

@@ -71,6 +71,11 @@ public final class SingleCopyStore implements ShardStore {
     log.append(mutations);
   }
 
+  /** Returns the open database, which a failure of the disk replaces. */
+  public RocksStore getDatabase() {
+    return log.getStore();
+  }
+
   @Override
   public StoreSnapshot openSnapshot() {
     return log.openSnapshot();

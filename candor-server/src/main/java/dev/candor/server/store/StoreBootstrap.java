@@ -1,6 +1,7 @@
 package dev.candor.server.store;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
@@ -55,8 +56,8 @@ public final class StoreBootstrap {
       bootstrap.identity.saveFields(Map.of());
     } else {
       bootstrap.require(
-          !bootstrap.isSingleCopy(),
-          "holds no shard. Mount its disk, or run 'candor store restore'. For a new shard, run 'candor store init' with this origin's flags");
+          !bootstrap.isSingleCopy() || config.origin().join(),
+          "holds no shard. Mount its disk, or run 'candor store restore'. To join a running shard, pass --join. For a new shard, run 'candor store init' with this origin's flags");
       bootstrap.saveNewIdentity();
     }
     return bootstrap;
@@ -94,6 +95,20 @@ public final class StoreBootstrap {
    * @param formerId the directory's cluster, if that is another one
    */
   public static void adopt(NodeConfig config, @Nullable ClusterId formerId) throws IOException {
+    adoptDirectory(config, formerId, false);
+  }
+
+  /**
+   * Like {@link #adopt}, and replaces the shard's replicas with those of {@code config}, without a
+   * majority. The history ID changes, so that the former replicas refuse the directory.
+   */
+  public static void resetReplicas(NodeConfig config, @Nullable ClusterId formerId)
+      throws IOException {
+    adoptDirectory(config, formerId, true);
+  }
+
+  private static void adoptDirectory(
+      NodeConfig config, @Nullable ClusterId formerId, boolean resetsReplicas) throws IOException {
     try (DataDirectory directory = DataDirectory.lock(config.origin().dataDir())) {
       StoreBootstrap bootstrap = load(directory, config);
       StoreIdentity identity = bootstrap.identity;
@@ -105,9 +120,13 @@ public final class StoreBootstrap {
         bootstrap.requireClusterId(formerId == null ? clusterId : formerId);
       }
       long historyId = identity.getHistoryId();
-      if (historyId == 0 || changesCluster || bootstrap.hasMoved()) {
+      ReplicaSet replicas = identity.findReplicas();
+      ReplicaSet configured = config.toReplicaSet(config.origin().shard());
+
+      if (historyId == 0 || changesCluster || resetsReplicas || bootstrap.hasMoved()) {
         String target = clusterId + " " + bootstrap.listOwnShard(bootstrap.origins);
         historyId = Hashing.komihash5_0(historyId).hashCharsToLong(target) >>> 1 | 1;
+        replicas = replicas == null ? null : configured.withHistory(historyId, 1);
       }
       identity.saveFields(
           Map.of(
@@ -117,6 +136,8 @@ public final class StoreBootstrap {
               StoreIdentity.formatId(historyId),
               Field.ORIGINS,
               bootstrap.origins,
+              Field.REPLICAS,
+              replicas == null ? "" : StoreIdentity.formatReplicas(replicas),
               Field.UPGRADE_ID,
               ""));
     }
@@ -134,6 +155,15 @@ public final class StoreBootstrap {
   /** Returns whether {@code shards} differs from the list at the last confirmation. */
   public boolean hasChangedOrigins() {
     return !origins.equals(getStoredOrigins());
+  }
+
+  /** Throws if the shard's own list in {@code shards} differs from the last confirmed one. */
+  public void requireUnchangedReplicas() {
+    List<String> stored = listOwnShard(getStoredOrigins());
+    require(
+        stored.equals(listOwnShard(origins)),
+        "last ran with the replicas %s, which may still run. Start it with that list in 'shards', and then use 'candor shard add-replica' and 'remove-replica'"
+            .formatted(stored));
   }
 
   /** Records that the cluster has confirmed this origin's settings. */

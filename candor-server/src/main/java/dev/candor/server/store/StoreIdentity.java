@@ -1,6 +1,8 @@
 package dev.candor.server.store;
 
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.wire.WireReader;
 import dev.candor.server.config.ClusterId;
 import java.io.IOException;
 import java.io.StringReader;
@@ -38,6 +40,8 @@ public final class StoreIdentity {
     /** The addresses in {@code shards} at the last confirmation. */
     ORIGINS,
 
+    /** The encoded {@link ReplicaSet} and its checksum, once a leader has used one. */
+    REPLICAS,
     /** Present until the first confirmation of a directory that began without data. */
     IS_NEW,
     /** Present from {@code store init} until a replica has applied its first entry. */
@@ -156,8 +160,35 @@ public final class StoreIdentity {
     }
   }
 
+  /** Begins a history, whose replicas are those of the settings. */
   public void saveHistoryId(long historyId) throws IOException {
-    saveFields(Map.of(Field.HISTORY_ID, formatId(historyId), Field.UPGRADE_ID, ""));
+    saveFields(
+        Map.of(Field.HISTORY_ID, formatId(historyId), Field.UPGRADE_ID, "", Field.REPLICAS, ""));
+  }
+
+  /** Returns the stored set, or null if the shard has only run with the list in its settings. */
+  public @Nullable ReplicaSet findReplicas() throws IOException {
+    String text = findField(Field.REPLICAS);
+    if (text == null) {
+      return null;
+    }
+    String digits = DataDirectory.removeChecksum(text);
+    if (digits == null) {
+      throw new IOException(
+          root.resolve(DataDirectory.IDENTITY_FILE)
+              + " has a wrong checksum in 'replicas'. Copy that line from another replica, or start this one on an empty directory");
+    }
+    return ReplicaSet.decode(new WireReader(HexFormat.of().parseHex(digits)));
+  }
+
+  /** Stores {@code set} together with its history ID. */
+  public void saveReplicas(ReplicaSet set) throws IOException {
+    saveFields(
+        Map.of(Field.HISTORY_ID, formatId(set.historyId()), Field.REPLICAS, formatReplicas(set)));
+  }
+
+  static String formatReplicas(ReplicaSet set) {
+    return DataDirectory.addChecksum(HexFormat.of().formatHex(set.toByteArray()));
   }
 
   static String formatId(long id) {

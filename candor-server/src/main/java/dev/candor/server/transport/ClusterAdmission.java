@@ -2,6 +2,7 @@ package dev.candor.server.transport;
 
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.ReplicaDirectory;
 import dev.candor.core.node.Role;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,10 +32,12 @@ public final class ClusterAdmission {
   private static final int MAX_PROBE_INTERVAL_SWEEPS = Sweeps.fromSeconds(8);
 
   private final MeshSettings settings;
-  private final ClusterClaim configuredClaim;
+
   private final List<Address> otherOrigins = new ArrayList<>();
   private final List<Connection> firstProbes = new ArrayList<>();
   private final Map<Address, Integer> shardsByOriginWithOtherRules = new HashMap<>();
+  private ClusterClaim baseClaim;
+  private long directoryChangeCount;
   private Runnable changeListener = () -> {};
   private volatile @Nullable String conflict;
 
@@ -48,8 +51,26 @@ public final class ClusterAdmission {
 
   ClusterAdmission(MeshSettings settings) {
     this.settings = settings;
-    configuredClaim =
-        ClusterClaim.create(settings.clusterId(), settings.topology(), settings.self().address());
+    baseClaim = createClaim();
+    updateOtherOrigins();
+  }
+
+  private ClusterClaim createClaim() {
+    return ClusterClaim.create(
+        settings.clusterId(), settings.topology(), settings.self().address());
+  }
+
+  private void followDirectory() {
+    long changeCount = settings.topology().replicas().getChangeCount();
+    if (changeCount != directoryChangeCount) {
+      directoryChangeCount = changeCount;
+      baseClaim = createClaim();
+      updateOtherOrigins();
+    }
+  }
+
+  private void updateOtherOrigins() {
+    otherOrigins.clear();
     settings.topology().origins().forEach(otherOrigins::addAll);
     otherOrigins.remove(settings.self().address());
     Collections.shuffle(otherOrigins);
@@ -102,20 +123,26 @@ public final class ClusterAdmission {
     return shardsByOriginWithOtherRules;
   }
 
+  /** Returns the announcement with which this origin introduces itself, or null. */
+  ReplicaDirectory.@Nullable Announcement findOwnAnnouncement() {
+    return isOrigin() ? settings.topology().replicas().findAnnouncement(baseClaim.shard()) : null;
+  }
+
   ClusterClaim getClaim() {
+    followDirectory();
     return new ClusterClaim(
-        configuredClaim.clusterId(),
+        baseClaim.clusterId(),
         hasNewStore,
         placementFingerprint,
-        configuredClaim.shard(),
-        configuredClaim.originHashes());
+        baseClaim.shard(),
+        baseClaim.originHashes());
   }
 
   /** Checks a hello that agrees with the other settings, which may confirm this origin. */
   void admitPeer(Hello hello) throws RefusedPeerException {
     Peer peer = hello.peer();
     ClusterClaim claim = hello.claim();
-    if (!claim.clusterId().equals(configuredClaim.clusterId())) {
+    if (!claim.clusterId().equals(baseClaim.clusterId())) {
       String reason =
           "%s belongs to cluster %s, but %s to cluster %s"
               .formatted(
@@ -135,7 +162,7 @@ public final class ClusterAdmission {
     } else {
       shardsByOriginWithOtherRules.remove(peer.address());
     }
-    if (!isConfirmed && !isOwnShard(peer.address())) {
+    if (!isConfirmed && (!isOrigin() || claim.shard() != baseClaim.shard())) {
       isConfirmed = true;
       hasNewStore = false;
       conflict = null;
@@ -162,6 +189,7 @@ public final class ClusterAdmission {
     if (!sendsProbes || isConfirmed) {
       return;
     }
+    followDirectory();
     if (elapsedSweeps >= nextProbeSweep) {
       nextProbeSweep = elapsedSweeps + Math.clamp(elapsedSweeps / 4, 2, MAX_PROBE_INTERVAL_SWEEPS);
       List<Connection> probes = otherOrigins.stream().limit(PROBES_PER_ROUND).map(prober).toList();
@@ -185,7 +213,7 @@ public final class ClusterAdmission {
   }
 
   private boolean isOrigin() {
-    return configuredClaim.shard() >= 0;
+    return baseClaim.shard() >= 0;
   }
 
   private boolean isOnlyShard() {
@@ -193,7 +221,6 @@ public final class ClusterAdmission {
   }
 
   private boolean isOwnShard(Address address) {
-    return isOrigin()
-        && settings.topology().origins().get(configuredClaim.shard()).contains(address);
+    return isOrigin() && settings.topology().replicas().findShard(address) == baseClaim.shard();
   }
 }

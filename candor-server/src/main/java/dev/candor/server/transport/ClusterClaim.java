@@ -1,21 +1,23 @@
 package dev.candor.server.transport;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.ReplicaDirectory;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.config.ClusterId;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The part of a hello that says which cluster its sender belongs to.
  *
  * @param hasNewStore whether the sender is an origin that has never been confirmed
  * @param shard the shard whose replicas include the sender's address, or -1
- * @param originHashes the lowest hashes of the entries of the sender's list of origins. Two lists
- *     that differ in a few replaced addresses have some of them in common
+ * @param originHashes the lowest hashes of the origins in the sender's settings, and of the present
+ *     and former ones that shards have announced. Two nodes of one cluster have some of them in
+ *     common
  */
 record ClusterClaim(
     String clusterId,
@@ -24,19 +26,43 @@ record ClusterClaim(
     int shard,
     List<Integer> originHashes) {
   private static final int HASH_COUNT = 8;
+  private static final int ANNOUNCED_HASH_COUNT = 56;
 
-  /** Returns the claim of a node that knows only its settings. */
+  /** Returns the claim of a node without a new store or placement rules. */
   static ClusterClaim create(ClusterId clusterId, Topology topology, Address address) {
-    int ownShard = -1;
-    List<Integer> hashes = new ArrayList<>();
-    for (int shard = 0; shard < topology.shardCount(); shard++) {
-      for (Address origin : topology.origins().get(shard)) {
-        hashes.add(Hashing.komihash5_0().hashCharsToInt(shard + " " + origin));
-        ownShard = origin.equals(address) ? shard : ownShard;
-      }
-    }
-    return new ClusterClaim(
-        clusterId.text(), false, 0, ownShard, hashes.stream().sorted().limit(HASH_COUNT).toList());
+    ReplicaDirectory directory = topology.replicas();
+    int ownShard =
+        directory.listConfiguredSets().stream()
+            .filter(set -> set.findByAddress(address) != null)
+            .mapToInt(ReplicaSet::shard)
+            .findFirst()
+            .orElse(-1);
+    Stream<Integer> hashes =
+        Stream.concat(
+            streamHashes(directory.listConfiguredSets().stream()).sorted().limit(HASH_COUNT),
+            streamAnnouncedHashes(directory).sorted().limit(ANNOUNCED_HASH_COUNT));
+    return new ClusterClaim(clusterId.text(), false, 0, ownShard, hashes.distinct().toList());
+  }
+
+  /** Returns whether the sender has named an origin that {@code directory} knows or has known. */
+  boolean sharesOrigin(ReplicaDirectory directory) {
+    return Stream.concat(
+            streamHashes(directory.listConfiguredSets().stream()), streamAnnouncedHashes(directory))
+        .anyMatch(originHashes::contains);
+  }
+
+  private static Stream<Integer> streamAnnouncedHashes(ReplicaDirectory directory) {
+    return streamHashes(
+        directory.listAnnouncements().stream().map(ReplicaDirectory.Announcement::set));
+  }
+
+  private static Stream<Integer> streamHashes(Stream<ReplicaSet> sets) {
+    return sets.flatMap(
+        set ->
+            Stream.concat(
+                set.listAddresses().stream()
+                    .map(address -> ReplicaSet.hashAddress(set.shard(), address)),
+                set.formerHashes().stream()));
   }
 
   static ClusterClaim decode(WireReader reader) {

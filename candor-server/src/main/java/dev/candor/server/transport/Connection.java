@@ -101,7 +101,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
             settings.placementHash(),
             mesh.admission().getClaim(),
             lane,
-            offer);
+            offer,
+            mesh.admission().findOwnAnnouncement());
     sendControlFrame(Frame.Type.HELLO, ownHello.encode());
   }
 

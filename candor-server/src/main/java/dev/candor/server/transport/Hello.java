@@ -2,6 +2,7 @@ package dev.candor.server.transport;
 
 import dev.candor.core.MessageCodec;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.ReplicaDirectory;
 import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.MalformedMessageException;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The first frame of each side of a connection.
  *
  * @param offer the sender's half of a new datagram session; always present on the datagram lane
+ * @param announcement the replicas of an origin's shard, if they have changed
  */
 record Hello(
     Peer peer,
@@ -20,7 +22,8 @@ record Hello(
     long placementHash,
     ClusterClaim claim,
     Lane lane,
-    @Nullable SessionOffer offer) {
+    @Nullable SessionOffer offer,
+    ReplicaDirectory.@Nullable Announcement announcement) {
   /** "CNDR" in ASCII, little-endian. */
   private static final int MAGIC = 0x52444E43;
 
@@ -46,7 +49,10 @@ record Hello(
         placementHash,
         claim,
         lane,
-        lane == Lane.DATAGRAM || reader.readBoolean() ? SessionOffer.decode(reader) : null);
+        lane == Lane.DATAGRAM || reader.readBoolean() ? SessionOffer.decode(reader) : null,
+        reader.getRemainingBytes() > 0
+            ? reader.readOptional(ReplicaDirectory.Announcement::decode)
+            : null);
   }
 
   byte[] encode() {
@@ -64,6 +70,7 @@ record Hello(
     if (offer != null) {
       offer.encode(writer);
     }
+    writer.writeOptional(announcement, ReplicaDirectory.Announcement::encode);
     return writer.toByteArray();
   }
 }

@@ -12,6 +12,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.WireWriter;
@@ -144,6 +145,11 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
     links.derivedSessions = derived;
     datagrams.derivedSessions = derived;
     return derived.getPublicKey();
+  }
+
+  /** Thread-safe. */
+  public Topology getTopology() {
+    return mesh.settings().topology();
   }
 
   public ClusterAdmission getAdmission() {

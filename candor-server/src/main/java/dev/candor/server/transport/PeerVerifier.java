@@ -2,25 +2,21 @@ package dev.candor.server.transport;
 
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.ReplicaDirectory;
+import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.node.Role;
 import dev.candor.server.security.NodeIdentity;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a peer's hello and certificate admit it to the cluster, and in which role. */
 final class PeerVerifier {
   private final MeshSettings settings;
-  private final Map<Address, Integer> shardsByAddress = new HashMap<>();
+  private final ReplicaDirectory directory;
 
   PeerVerifier(MeshSettings settings) {
     this.settings = settings;
-    for (int shard = 0; shard < settings.topology().shardCount(); shard++) {
-      for (Address origin : settings.topology().origins().get(shard)) {
-        shardsByAddress.put(origin, shard);
-      }
-    }
+    directory = settings.topology().replicas();
   }
 
   /** Checks a hello. {@code identity} is null on a plaintext mesh. */
@@ -38,15 +34,21 @@ final class PeerVerifier {
       throw new RefusedPeerException(
           "placement rules differ between " + peerName + " and " + ownName);
     }
+    boolean sharesOrigin = hello.claim().sharesOrigin(directory);
+    if (sharesOrigin && hello.claim().clusterId().equals(ownClaim.clusterId())) {
+      acceptAnnouncement(hello, identity);
+    }
     verifyPeer(hello.peer(), identity);
-    if (Collections.disjoint(hello.claim().originHashes(), ownClaim.originHashes())) {
+    if (!sharesOrigin) {
       throw new RefusedPeerException(
           "%s and %s are configured for different clusters: their 'shards' settings list other origins, or list them in another order"
               .formatted(peerName, ownName));
     }
     Address address = hello.peer().address();
-    int expectedShard = shardsByAddress.getOrDefault(address, -1);
-    if (hello.claim().shard() != expectedShard) {
+    int expectedShard = directory.findShard(address);
+    if (hello.claim().shard() != expectedShard
+        && !(hello.peer().role() == Role.ORIGIN
+            && findFormerShards(address).contains(hello.claim().shard()))) {
       throw new RefusedPeerException(
           "%s runs shard %d, but the 'shards' setting of %s lists it under shard %d"
               .formatted(peerName, hello.claim().shard(), ownName, expectedShard));
@@ -63,7 +65,33 @@ final class PeerVerifier {
   }
 
   boolean isOrigin(Address address) {
-    return shardsByAddress.containsKey(address);
+    return directory.findShard(address) >= 0;
+  }
+
+  /**
+   * Lets a new replica introduce itself, since its shard may have no other address that is known.
+   */
+  private void acceptAnnouncement(Hello hello, @Nullable NodeIdentity identity) {
+    ReplicaDirectory.Announcement announcement = hello.announcement();
+    boolean isCertified =
+        identity == null
+            || (identity.role() == Role.ORIGIN && identity.hasHost(hello.peer().address().host()));
+    if (announcement != null
+        && isCertified
+        && hello.peer().role() == Role.ORIGIN
+        && announcement.set().shard() == hello.claim().shard()) {
+      directory.addAnnouncement(announcement);
+    }
+  }
+
+  /**
+   * A removed replica is admitted, so that it learns of the writes that it lacks if it ever leads.
+   */
+  private List<Integer> findFormerShards(Address address) {
+    return directory.listSets().stream()
+        .filter(set -> set.wasRemoved(address))
+        .map(ReplicaSet::shard)
+        .toList();
   }
 
   /**
@@ -75,7 +103,9 @@ final class PeerVerifier {
           "%s runs as %s, but its certificate has the role %s"
               .formatted(peer.name(), peer.role(), identity.role()));
     }
-    boolean hasOriginAddress = isOrigin(peer.address());
+    boolean hasOriginAddress =
+        isOrigin(peer.address())
+            || (peer.role() == Role.ORIGIN && !findFormerShards(peer.address()).isEmpty());
     if (hasOriginAddress != (peer.role() == Role.ORIGIN)) {
       throw new RefusedPeerException(
           "%s runs as %s, but its address %s is %s configured origin address"

@@ -66,8 +66,10 @@ class ConfigLoaderTest {
         ConfigLoader.parse(
             "shards:\n- a:8000\n- [b, c, {host: d, http_port: 443, url: 'https://d.example'}]");
 
-    assertThat(config.getOriginUrl(0, 0)).hasToString("http://a:8001");
-    assertThat(config.getOriginUrl(1, 2)).hasToString("https://d.example");
+    assertThat(config.getOriginUrl(0, config.toReplicaSet(0).findByIndex(0)))
+        .hasToString("http://a:8001");
+    assertThat(config.getOriginUrl(1, config.toReplicaSet(1).findByIndex(2)))
+        .hasToString("https://d.example");
     assertThat(config.shards().get(1).get(1).getReplicationAddress())
         .isEqualTo(new Address("c", 7403));
   }

@@ -45,14 +45,13 @@ class MappingAgreementTest {
   @Test
   void storedTablesInAnotherOrderNeedNoOtherReplica() {
     assertThat(
-            new MappingAgreement(parseConfig(USERS + ", " + PRICES))
-                .findConflict(store.openSnapshot()))
+            createAgreement(parseConfig(USERS + ", " + PRICES)).findConflict(store.openSnapshot()))
         .isNull();
   }
 
   @Test
   void storedTablesYieldToAMajorityWithOthers() {
-    var agreement = new MappingAgreement(parseConfig(PRICES + ", " + USERS));
+    var agreement = createAgreement(parseConfig(PRICES + ", " + USERS));
     assertThat(agreement.recordReport(PEER, createReport(PRICES), 0)).isFalse();
     assertThat(agreement.recordReport(new Address("127.0.0.1", 7120), createReport(PRICES), 0))
         .isTrue();
@@ -61,7 +60,7 @@ class MappingAgreementTest {
 
   @Test
   void storedTablesLeadAgainOnceTheOthersConflictWithTheStore() {
-    var agreement = new MappingAgreement(parseConfig(PRICES + ", " + USERS));
+    var agreement = createAgreement(parseConfig(PRICES + ", " + USERS));
     agreement.recordReport(PEER, createReport(PRICES), 0);
     agreement.recordReport(new Address("127.0.0.1", 7120), createReport(PRICES), 0);
     assertThat(agreement.findConflict(store.openSnapshot())).isNotNull();
@@ -78,7 +77,7 @@ class MappingAgreementTest {
         PRICES + ", " + USERS + ", {table: added, key: '/added/{id}'}"
       })
   void changedTablesNeedAMajority(String tables) {
-    var agreement = new MappingAgreement(parseConfig(tables));
+    var agreement = createAgreement(parseConfig(tables));
     assertThat(agreement.findConflict(store.openSnapshot())).contains("no majority");
     agreement.recordReport(PEER, createReport(tables), 0);
     assertThat(agreement.findConflict(store.openSnapshot())).isNull();
@@ -90,8 +89,7 @@ class MappingAgreementTest {
   void tableOfAnotherShardConflictsWithAnHttpKey() {
     MemoryStore httpStore = createHttpStore();
 
-    assertThat(
-            new MappingAgreement(parseOtherShardConfig(1)).findConflict(httpStore.openSnapshot()))
+    assertThat(createAgreement(parseOtherShardConfig(1)).findConflict(httpStore.openSnapshot()))
         .contains("from an HTTP write");
   }
 
@@ -112,11 +110,9 @@ class MappingAgreementTest {
             .encode());
     httpStore.apply(mutations);
 
-    assertThat(
-            new MappingAgreement(parseOtherShardConfig(1)).findConflict(httpStore.openSnapshot()))
+    assertThat(createAgreement(parseOtherShardConfig(1)).findConflict(httpStore.openSnapshot()))
         .isNull();
-    assertThat(
-            new MappingAgreement(parseOtherShardConfig(0)).findConflict(httpStore.openSnapshot()))
+    assertThat(createAgreement(parseOtherShardConfig(0)).findConflict(httpStore.openSnapshot()))
         .contains("from an HTTP write");
   }
 
@@ -149,6 +145,10 @@ class MappingAgreementTest {
   private static OriginMessage.MappingReport createReport(String tables) {
     return new OriginMessage.MappingReport(
         new TableMapping(parseConfig(tables).postgres(), List.of()).computeFingerprint(0));
+  }
+
+  private static MappingAgreement createAgreement(NodeConfig config) {
+    return new MappingAgreement(config, config.toTopology().replicas());
   }
 
   private static NodeConfig parseConfig(String tables) {

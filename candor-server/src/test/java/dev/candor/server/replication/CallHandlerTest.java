@@ -98,7 +98,7 @@ class CallHandlerTest {
   void createHandler(@TempDir Path directory) throws IOException {
     VolatileReplicaState memory = VolatileReplicaState.open(directory.resolve("memory"));
     memory.setBounds(follower.getBounds());
-    RecoveryGate gate = new RecoveryGate(3, memory);
+    RecoveryGate gate = new RecoveryGate(() -> Reports.createQuorum(3, 0), memory);
     var report = Reports.createReport(RecoveryGate.State.CURRENT, follower.getBounds());
     gate.update(1, report, follower.getBounds());
     gate.update(2, report, follower.getBounds());
@@ -141,7 +141,9 @@ class CallHandlerTest {
   void rebootedMajorityDeposesALeaderThatMayHaveMissedAnElection(
       RecoveryGate.State otherState, AppendResult expected, @TempDir Path directory)
       throws IOException {
-    RecoveryGate gate = new RecoveryGate(3, VolatileReplicaState.open(directory.resolve("new")));
+    RecoveryGate gate =
+        new RecoveryGate(
+            () -> Reports.createQuorum(3, 0), VolatileReplicaState.open(directory.resolve("new")));
     LogBounds bounds = follower.getBounds();
     gate.update(1, Reports.createReport(RecoveryGate.State.CURRENT, bounds), bounds);
     gate.update(2, Reports.createReport(otherState, bounds), bounds);

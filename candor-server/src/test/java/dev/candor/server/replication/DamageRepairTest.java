@@ -35,6 +35,7 @@ class DamageRepairTest {
             .toList();
     var diskEntry = new LogSegments.LastEntry(TermIndex.valueOf(2, 10), isEndReadable);
 
-    assertThat(DamageRepair.decideRepair(3, diskEntry, null, reports)).isEqualTo(expected);
+    assertThat(DamageRepair.decideRepair(Reports.createQuorum(3, 0), diskEntry, null, reports))
+        .isEqualTo(expected);
   }
 }

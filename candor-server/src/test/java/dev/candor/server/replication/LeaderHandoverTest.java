@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.node.Replica;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,7 +51,7 @@ class LeaderHandoverTest extends ReplicaCluster {
 
   @Test
   void preferredReplicaLeadsOnlyOnceTheRegionsReachIt() throws Exception {
-    endpoints.set(0, endpoints.getFirst().replace("127.0.0.1", "localhost"));
+    renameFirstHost();
     for (Replica replica : replicas) {
       replica.stop();
     }

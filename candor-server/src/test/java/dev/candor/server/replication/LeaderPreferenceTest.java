@@ -2,7 +2,8 @@ package dev.candor.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.server.config.ReplicaConfig;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Replica;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -19,12 +20,12 @@ class LeaderPreferenceTest {
   @ParameterizedTest
   @CsvSource({"6, 3, 0", "6, 3, 1", "22, 11, 1", "64, 32, 1"})
   void eachHostLeadsEquallyManyShards(int shardCount, int hostCount, int rotation) {
-    List<List<ReplicaConfig>> shards = createShards(shardCount, hostCount, rotation);
+    List<List<Replica>> shards = createShards(shardCount, hostCount, rotation);
     int[] indexes = LeaderPreference.computePreferredIndexes(shards);
 
     assertThat(
             IntStream.range(0, shardCount)
-                .mapToObj(shard -> shards.get(shard).get(indexes[shard]).host())
+                .mapToObj(shard -> shards.get(shard).get(indexes[shard]).address().host())
                 .collect(Collectors.groupingBy(host -> host, Collectors.counting()))
                 .values())
         .hasSize(hostCount)
@@ -51,7 +52,7 @@ class LeaderPreferenceTest {
 
   @Test
   void staysWhileAReplicaLagsOrThePreferredOneLeavesOrSharesTheHost() {
-    List<List<ReplicaConfig>> shards = createShards(1, 3, 0);
+    List<List<Replica>> shards = createShards(1, 3, 0);
 
     assertThat(new LeaderPreference(shards, 0, 1, 0, _ -> 0).tryStartHandover(FOLLOWERS, 0, SECOND))
         .isTrue();
@@ -77,14 +78,20 @@ class LeaderPreferenceTest {
         .containsExactly(1, 2);
   }
 
-  private static List<List<ReplicaConfig>> createShards(
-      int shardCount, int hostCount, int rotation) {
+  private static List<List<Replica>> createShards(int shardCount, int hostCount, int rotation) {
     return IntStream.range(0, shardCount)
         .mapToObj(
             shard ->
                 IntStream.range(0, 3)
-                    .mapToObj(index -> "host-" + (rotation * shard + index) % hostCount + ":7400")
-                    .map(ReplicaConfig::parse)
+                    .mapToObj(
+                        index ->
+                            new Replica(
+                                index,
+                                new Address("host-" + (rotation * shard + index) % hostCount, 7400),
+                                0,
+                                0,
+                                null,
+                                true))
                     .toList())
         .toList();
   }

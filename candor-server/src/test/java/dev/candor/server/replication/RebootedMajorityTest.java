@@ -17,7 +17,10 @@ class RebootedMajorityTest {
       withExceptions = AssertionError.class)
   void rebootedReplicaVotesWhileOneOfThreeIsDown(@TempDir Path directory) throws IOException {
     LogBounds disk = new LogBounds(2, TermIndex.valueOf(2, 10));
-    RecoveryGate gate = new RecoveryGate(3, VolatileReplicaState.open(directory.resolve("memory")));
+    RecoveryGate gate =
+        new RecoveryGate(
+            () -> Reports.createQuorum(3, 0),
+            VolatileReplicaState.open(directory.resolve("memory")));
 
     gate.update(1, Reports.createReport(RecoveryGate.State.CURRENT, disk), disk);
     gate.update(2, null, disk);

@@ -6,6 +6,7 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.origin.StoredHistory;
+import dev.candor.core.replication.Quorum;
 import dev.candor.server.replication.RecoveryGate.State;
 import dev.candor.server.store.ShardStore;
 import java.io.IOException;
@@ -13,12 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryGateTest {
   @TempDir Path directory;
@@ -28,11 +31,13 @@ class RecoveryGateTest {
     final int index;
     final RecoveryGate gate;
     LogBounds disk;
+    Quorum quorum;
 
     Run(int replicaCount, int index, String hostName, long term, long lastIndex)
         throws IOException {
       this.index = index;
-      gate = new RecoveryGate(replicaCount, VolatileReplicaState.open(directory.resolve(hostName)));
+      quorum = Reports.createQuorum(replicaCount, index);
+      gate = new RecoveryGate(() -> quorum, VolatileReplicaState.open(directory.resolve(hostName)));
       disk = new LogBounds(term, TermIndex.valueOf(term, lastIndex));
     }
 
@@ -81,6 +86,67 @@ class RecoveryGateTest {
     assertThat(old.gate.allowsVote(4, TermIndex.valueOf(2, 20))).as("a lagging log").isFalse();
     assertThat(old.gate.allowsVote(3, TermIndex.valueOf(3, 30))).as("a second vote").isFalse();
     assertThat(old.gate.allowsVote(4, TermIndex.valueOf(3, 30))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void evenNumberOfVotersRecoversFromAllReports(int voterCount) throws IOException {
+    Run rebooted = new Run(voterCount, 0, "a", 2, 10);
+    for (int index = 1; index < voterCount; index++) {
+      assertThat(rebooted.gate.getState()).isEqualTo(State.RECOVERING);
+      rebooted.probePeers(new Run(voterCount, index, "peer" + index, 2, 10));
+    }
+    assertThat(rebooted.gate.getState()).isEqualTo(State.CURRENT);
+  }
+
+  @Test
+  void oneOfTwoVotersNeedsItsLearnersReportButNotItsEntries() throws IOException {
+    Run rebooted = new Run(2, 0, "a", 2, 10);
+    rebooted.quorum = new Quorum(2, Set.of(1), Set.of(2), true);
+
+    assertThat(rebooted.probePeers(new Run(2, 1, "b", 2, 10))).isEqualTo(State.RECOVERING);
+    assertThat(rebooted.probePeers(new Run(2, 2, "c", 2, 11))).isEqualTo(State.CURRENT);
+  }
+
+  @Test
+  void removedReplicasReportDoesNotReplaceThatOfItsSuccessor() throws IOException {
+    Run rebooted = new Run(3, 0, "a", 2, 10);
+    rebooted.probePeers(new Run(3, 2, "c", 2, 10));
+    rebooted.quorum = new Quorum(4, Set.of(1, 3), Set.of(), true);
+
+    assertThat(rebooted.probePeers(new Run(3, 1, "b", 2, 10))).isEqualTo(State.RECOVERING);
+    assertThat(rebooted.probePeers(new Run(3, 3, "d", 2, 30))).isEqualTo(State.CATCHING_UP);
+  }
+
+  @Test
+  void memoryIsNoSourceUnderAnOlderSetThanItsOwn() throws IOException {
+    Run first = new Run(3, 0, "a", 2, 10);
+    Run peer = new Run(3, 1, "b", 2, 10);
+    first.probePeers(peer, new Run(3, 2, "c", 2, 10));
+    first.quorum = new Quorum(4, Set.of(1, 3), Set.of(), true);
+    first.appendThrough(20);
+    Run restarted = new Run(3, 0, "a", 2, 10);
+
+    assertThat(restarted.probePeers(peer)).isEqualTo(State.RECOVERING);
+    restarted.quorum = first.quorum;
+    assertThat(restarted.probePeers(peer)).isEqualTo(State.CATCHING_UP);
+  }
+
+  @Test
+  void onlyVoterReportsALossOnlyOnAnOldDisk() throws IOException {
+    Run first = new Run(1, 0, "a", 2, 10);
+    first.gate.recoverAlone(first.disk);
+    first.appendThrough(20);
+    assertThat(first.gate.findLostEntry()).isNull();
+
+    Run old = new Run(1, 0, "a", 2, 10);
+    old.gate.recoverAlone(old.disk);
+    assertThat(old.gate.allowsVote(9, old.disk.lastEntry())).isFalse();
+    assertThat(old.gate.findLostEntry()).isEqualTo(TermIndex.valueOf(2, 20));
+
+    assertThat(old.gate.acceptLoss()).isTrue();
+    old.gate.recoverAlone(old.disk);
+    assertThat(old.gate.getState()).isEqualTo(State.CURRENT);
   }
 
   @Test

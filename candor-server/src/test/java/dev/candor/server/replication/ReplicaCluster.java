@@ -37,6 +37,7 @@ abstract class ReplicaCluster {
   final List<Replica> replicas = new ArrayList<>();
   final List<String> endpoints = new ArrayList<>();
   int snapshotEntries = 16;
+  ShardStore.ServiceState serviceState = ShardStore.ServiceState.UNKNOWN;
   @TempDir Path root;
   private Path memoryRoot;
 
@@ -45,7 +46,11 @@ abstract class ReplicaCluster {
     final LinkShaper shaper = new LinkShaper();
     Path path = root.resolve("replica-" + index);
     Path memoryPath = memoryRoot;
+    List<String> configuredEndpoints = endpoints;
+    int configuredIndex = index;
     DataDirectory directory;
+    StoreBootstrap bootstrap;
+    ShardMembers members;
     ReplicatedStore store;
     volatile CommitLog log;
     volatile StampAuthority authority;
@@ -53,17 +58,21 @@ abstract class ReplicaCluster {
     NodeConfig createConfig() {
       return ConfigLoader.parse(
           "{role: origin, cluster_id: test, origin: {replica: %d, data_dir: '%s'}, replication: {snapshot_entries: %d, memory_dir: '%s'}, shards: [%s]}"
-              .formatted(index, path, snapshotEntries, memoryPath, endpoints));
+              .formatted(configuredIndex, path, snapshotEntries, memoryPath, configuredEndpoints));
     }
 
     void start() throws IOException {
       NodeConfig config = createConfig();
       directory = DataDirectory.lock(path);
+      bootstrap = StoreBootstrap.open(directory, config);
+      members = new ShardMembers(config, bootstrap.getIdentity(), config.toTopology().replicas());
       store =
           new ReplicatedStore(
-              ReplicaGroup.create(config, StoreBootstrap.open(directory, config), null, shaper),
+              ReplicaGroup.create(config, bootstrap, members, null, shaper),
               directory,
-              clock);
+              clock,
+              clock.readNanos());
+      store.setServiceState(serviceState);
       store.start(this);
     }
 
@@ -109,6 +118,23 @@ abstract class ReplicaCluster {
       replica.stop();
     }
     FileUtils.deleteFully(memoryRoot);
+  }
+
+  /** Restarts the shard with replica 0 on a host name of its own. */
+  void renameFirstHost() throws IOException {
+    write(0, 1);
+    waitUntilApplied();
+    endpoints.set(0, endpoints.getFirst().replace("127.0.0.1", "localhost"));
+    for (Replica replica : replicas) {
+      replica.stop();
+    }
+    for (Replica replica : replicas) {
+      StoreBootstrap.resetReplicas(replica.createConfig(), null);
+      replica.start();
+    }
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> replicas.stream().allMatch(replica -> replica.store.isCurrent()));
   }
 
   /** Cuts every link of {@code isolated}; null heals all links. */

@@ -132,7 +132,12 @@ class ReplicaLinksTest {
       StoreBootstrap bootstrap = StoreBootstrap.open(data, config);
       bootstrap.getIdentity().saveHistoryId(1);
       return new ReplicaLinks(
-          ReplicaGroup.create(config, bootstrap, credentials, null),
+          ReplicaGroup.create(
+              config,
+              bootstrap,
+              new ShardMembers(config, bootstrap.getIdentity(), config.toTopology().replicas()),
+              credentials,
+              null),
           new ForkGuard(replicaIndex, new BranchFile(data), null));
     }
   }

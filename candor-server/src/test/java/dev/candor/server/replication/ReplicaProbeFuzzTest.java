@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import dev.candor.core.node.Replica;
 import dev.candor.core.wire.MalformedMessageException;
 
 class ReplicaProbeFuzzTest {
@@ -15,7 +16,7 @@ class ReplicaProbeFuzzTest {
     } catch (MalformedMessageException expected) {
       return;
     }
-    assertThat(probe.senderIndex()).isBetween(0, VolatileReplicaState.MAX_REPLICA_COUNT - 1);
+    assertThat(probe.senderIndex()).isBetween(0, Replica.INDEX_COUNT - 1);
     assertThat(ReplicaProbe.decode(probe.encode())).isEqualTo(probe);
   }
 }

@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.node.Replica;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.StoreSnapshot;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReplicatedStoreTest extends ReplicaCluster {
   @Test
   void leadershipReturnsToThePreferredHost() throws Exception {
-    endpoints.set(0, endpoints.getFirst().replace("127.0.0.1", "localhost"));
+    renameFirstHost();
     for (Replica replica : replicas) {
       replica.stop();
     }
@@ -224,27 +225,6 @@ class ReplicatedStoreTest extends ReplicaCluster {
     assertThat(read(0)).hasSize(largeBytes);
     assertThat(read(39)).hasSize(1 << 20);
     assertThat(read(100)).hasSize(10);
-  }
-
-  @Test
-  void replacementJoinsAtAnotherAddress() throws Exception {
-    Replica replaced = write(1, 10);
-    replaced.stop();
-    replaced.path = root.resolve("replacement");
-    replaced.reboot();
-    endpoints.set(replaced.index, reserveEndpoint(replaced.index));
-    replaced.start();
-    for (Replica replica : replicas) {
-      if (!replica.equals(replaced)) {
-        replica.stop();
-        replica.start();
-        write(2, 10);
-      }
-    }
-    replicas.forEach(this::waitUntilCaughtUp);
-    replicas.get((replaced.index + 1) % 3).stop();
-
-    assertThat(read(1)).hasSize(10);
   }
 
   @Test

@@ -95,7 +95,8 @@ class FramingTest {
             placementHash,
             new ClusterClaim("cluster-" + bootId, true, 9, -1, List.of(-5, 7)),
             lane,
-            lane == Lane.DATAGRAM ? senderOffer : null);
+            lane == Lane.DATAGRAM ? senderOffer : null,
+            null);
     byte[] bytes = hello.encode();
 
     assertThat(Hello.decode(bytes)).usingRecursiveComparison().isEqualTo(hello);

@@ -42,7 +42,13 @@ class InvalidFrameTest {
     edge.sendOnceAndWait(origin, Lane.LIVE, 1);
     byte[] hello =
         new Hello(
-                edge.self, 1, TestMesh.PLACEMENT_HASH, mesh.createClaim(edge.self), Lane.LIVE, null)
+                edge.self,
+                1,
+                TestMesh.PLACEMENT_HASH,
+                mesh.createClaim(edge.self),
+                Lane.LIVE,
+                null,
+                null)
             .encode();
     ByteBuf frames = Unpooled.buffer();
     appendFrame(frames, Frame.Type.HELLO, hello);
@@ -71,7 +77,7 @@ class InvalidFrameTest {
     appendFrame(
         frames,
         Frame.Type.HELLO,
-        new Hello(edge, 1, TestMesh.PLACEMENT_HASH, mesh.createClaim(edge), Lane.LIVE, null)
+        new Hello(edge, 1, TestMesh.PLACEMENT_HASH, mesh.createClaim(edge), Lane.LIVE, null, null)
             .encode());
     appendFrame(frames, Frame.Type.MESSAGE, new byte[] {(byte) 0xFF, 1, 2});
     appendFrame(frames, Frame.Type.MESSAGE, addField(encodeMessage(1), 3));

@@ -102,7 +102,8 @@ class PeerAdmissionTest {
             TestMesh.PLACEMENT_HASH,
             mesh.createClaim(edge),
             Lane.DATAGRAM,
-            new SessionTable().createOffer());
+            new SessionTable().createOffer(),
+            null);
 
     try (SSLSocket socket = (SSLSocket) connectToOrigin(sockets.createSocket())) {
       socket.startHandshake();
@@ -262,7 +263,8 @@ class PeerAdmissionTest {
             TestMesh.PLACEMENT_HASH,
             mesh.createClaim(mesh.createPeer(Role.EDGE, TestMesh.findFreeAddress())),
             Lane.DATAGRAM,
-            offer);
+            offer,
+            null);
     Frame reply = exchangeFrames(sockets.createSocket(), hello);
     PacketCodec codec = PacketCodec.create(offer, Hello.decode(reply.payload()).offer(), true);
     ByteBuffer packet = sealPacket(codec, encodeMessage(2));
@@ -314,7 +316,7 @@ class PeerAdmissionTest {
 
   private Hello createHello(Peer peer, int shardCount) {
     return new Hello(
-        peer, shardCount, TestMesh.PLACEMENT_HASH, mesh.createClaim(peer), Lane.LIVE, null);
+        peer, shardCount, TestMesh.PLACEMENT_HASH, mesh.createClaim(peer), Lane.LIVE, null, null);
   }
 
   private static byte[] encodeHelloAndMessage(Hello hello) {

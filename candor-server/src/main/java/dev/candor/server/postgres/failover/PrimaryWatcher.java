@@ -29,23 +29,18 @@ public final class PrimaryWatcher implements AutoCloseable {
 
   private final Database database;
   private final int shard;
-  private final boolean isReplicated;
+  private boolean isReplicated;
   private final LongSupplier clock;
   private volatile PostgresConfig config;
   private volatile Map<String, HostPoller> pollersByHost = Map.of();
   private volatile HostPoller.@Nullable FollowedSlot followedSlot;
   private boolean isClosed;
 
-  public PrimaryWatcher(
-      Database database,
-      PostgresConfig config,
-      int shard,
-      boolean isReplicated,
-      LongSupplier clock) {
+  public PrimaryWatcher(Database database, PostgresConfig config, int shard, LongSupplier clock) {
     this.database = database;
     this.config = config;
     this.shard = shard;
-    this.isReplicated = isReplicated;
+
     this.clock = clock;
     replaceConfig(config);
   }
@@ -58,6 +53,12 @@ public final class PrimaryWatcher implements AutoCloseable {
   /** Returns the settings as of the last reload. */
   public PostgresConfig getConfig() {
     return config;
+  }
+
+  /** Polls the host even if it is the only one. */
+  public synchronized void enableOnlyHostPolls() {
+    isReplicated = true;
+    replaceConfig(config);
   }
 
   /** Puts {@code updated} in force. A session continues if its host is still listed. */
