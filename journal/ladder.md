@@ -74,6 +74,14 @@ We had looked for the cause in packets and profiles, which show neither page fau
 **The step has not passed yet.** One steady run of four met the excess of 150 ms. In the other three, the last edges were on a host with 19% to 30% steal. A storm still outlasts the lease.
 **Do the storm's cheaper frames pass, on hosts that are selected for low steal?** The fleet is the same, with five spare hosts that are destroyed after a 15 s measurement.
 
+| Commit; hosts; edges a host | Steady: served | Steady: excess p99, ms | Highest steal of an edge host | Storms: served |
+| --- | --- | --- | --- | --- |
+| `a7aae265`; 7; 191 | 97.3%, 99.3% | 2,925, 1,819 | 39%, 38% | 45% |
+| `a7aae265`; 14; 96 | 100%, 100% | 219, 300 | 41%, 49% | 97.3% |
+
+No. That fleet took 34 core-hours. The selection failed: a host with 1% steal in the measurement had 39% three minutes later. At 96 edges a host, the median edge had an excess of 12 ms, and only the hosts with steal were late, although they were 30% idle.
+So each wake-up waits for the hypervisor, and the delay follows the number of hops. The tree inside a host now has two hops in place of four, and jitter no longer raises the push interval to 100 ms. **Does that pass?** The fleet is the first one again.
+
 ## Twelve edges on one machine, beside 0.6.0
 
 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
