@@ -32,6 +32,35 @@ Idle, that region has 1,860 packets a second and 4,840 sockets a host, and the f
 | A small parity shares the packet of the next segment or grant | Segments and grants: 890 against 1,150. A lone lost answer is restored within 50 ms, where it took 12 |
 | An idle edge outside the pool has no timer for fills | 2 wake-ups a second, those of the membership, against 22 (by reading) |
 
+## A failed host
+
+Simulated, with 1 of 7 hosts paused for 10 s: 13 of 11,598 reads elsewhere timed out at 191 edges a host. Killed, with 20 a host: none. With that host late by up to 900 ms: none. The timeouts had three causes.
+
+| Cause | Change |
+| --- | --- |
+| The version was in transit to the paused owner, or not yet copied. [One refetch](one-refetch.md) forbids a second body until that owner has failed | None. It is about one round trip of a slot's requests, for each slot |
+| The edge had spent its ping budget, so it never suspected the holder, and never repeated its query | An overdue query always gets its first ping. The pool's edges have a larger share |
+| With 3 of 7 hosts paused, all three candidates of some slots were among them, which blocks the shard for 8 s | The candidates are on three hosts, where they were on two or three |
+
+On real processes the control threads also rose from 0.4 to 1.5 cores a host. Each verdict on a silent holder searched the 1,337 members, for each of its routes, every 50 ms. That is a binary search now; its gain was not measured.
+
+## What a fleet added
+
+A run on real hosts counted two things that the simulated region, whose edges are all equally prompt, lacked.
+
+- **On the busiest host, 40% of the loops' queries were refused,** presumably because its holders' streams were over 30 ms behind the askers'. Each took a second query between two control threads.
+  A lagging holder now fetches at once what it lacks, and sends a version that is current so far with its refusal.
+- **A slot had 190 segments a second,** against 100 here. The polls of one probe key raised the push budget of its whole shard, and a miss at the holder counted twice. A key now counts three times in 50 ms at most.
+
+## Why recently read keys still cross to the origin
+
+At Rosk's load a key is written 187 times for each read. A p99 below the round trip needs nearly every version of the keys that the region read in a minute: about 73,000 pushes and 14 MB a second for a region (computed),
+to answer 1,340 reads. That is 1,900 more packets a second at each edge host and 8,000 at each origin host. The p99 of all reads would not change, because over half of them are first reads. So the budget stays tied to the read rate.
+
+## What failed
+
+- **Routes that were checked once a second** doubled the slow reads of `ChurnTest`, which had not been run before that change was merged. A change of the pool's suspected or refusing edges now triggers the check.
+
 ## Not done
 
 - **A relay on each host** would merge the 191 queries of a probe key into one packet. Every other miss would take two hops.

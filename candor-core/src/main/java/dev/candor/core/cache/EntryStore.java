@@ -67,7 +67,8 @@ public final class EntryStore implements Invalidator, HeldValues {
       StoredVersion cached = toStoredVersion(entry);
       found = found == null || cached.currentThrough() > found.currentThrough() ? cached : found;
     }
-    if (found != null) {
+    // A miss is counted by the fetch that follows.
+    if (found != null && found.currentThrough() >= tick) {
       logs.recordRead(shard, key);
     }
     return found;

@@ -42,9 +42,10 @@ public final class SlotLog {
   /**
    * The reads of a period.
    *
+   * @param keyCount the distinct keys among them, by a sample that saturates
    * @param largeBytes the sizes of the large values that were read, each counted once
    */
-  public record Reads(long count, long largeBytes) {}
+  public record Reads(long count, long keyCount, long largeBytes) {}
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -117,9 +118,15 @@ public final class SlotLog {
   /** Passes a sample of the keys that were read since the last call to {@code consumer}. */
   public Reads takeReads(Consumer<String> consumer) {
     MutableLong largeBytes = new MutableLong();
+    MutableLong sampledCount = new MutableLong();
     long count =
-        reads.takeReads(consumer.andThen(key -> largeBytes.addAndGet(markReferenced(key))));
-    return new Reads(count, largeBytes.get());
+        reads.takeReads(
+            key -> {
+              consumer.accept(key);
+              sampledCount.increment();
+              largeBytes.addAndGet(markReferenced(key));
+            });
+    return new Reads(count, sampledCount.get(), largeBytes.get());
   }
 
   /**

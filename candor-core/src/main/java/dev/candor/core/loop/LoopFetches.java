@@ -63,8 +63,8 @@ final class LoopFetches {
     long retryNanos;
     long checkNanos;
 
-    /** An answer for an earlier tick has arrived, which the stream may show to be still current. */
-    boolean mayBeCached;
+    /** The last answer for an earlier tick, which the stream may show to be still current. */
+    @Nullable StoredVersion earlierAnswer;
 
     boolean isOnControl;
     boolean countsAsLate;
@@ -170,7 +170,7 @@ final class LoopFetches {
     }
     for (Fetch fetch = fetchesByKey.get(key); fetch != null; fetch = fetch.nextOfKey) {
       ReadInput input = fetch.input;
-      fetch.mayBeCached = true;
+      fetch.earlierAnswer = stored;
       if (!fetch.isEnded && input.isCoveredBy(stored.value().version(), stored.currentThrough())) {
         answeredSentNanos[input.shard] = Math.max(answeredSentNanos[input.shard], fetch.sentNanos);
         endFetch(fetch, input.hasChain(chain) ? Outcome.ENDED : Outcome.DELEGATE, stored, nowNanos);
@@ -197,7 +197,10 @@ final class LoopFetches {
     for (Fetch fetch = fetchesByKey.get(refusal.key()); fetch != null; fetch = fetch.nextOfKey) {
       if (fetch.input.tick == refusal.tick() && sender.equals(fetch.holder)) {
         endFetch(
-            fetch, refusal.isOverloaded() ? Outcome.OVERLOADED : Outcome.DELEGATE, null, nowNanos);
+            fetch,
+            refusal.isOverloaded() ? Outcome.OVERLOADED : Outcome.DELEGATE,
+            fetch.earlierAnswer,
+            nowNanos);
       }
     }
   }
@@ -245,7 +248,8 @@ final class LoopFetches {
       listener.onFetchLate(input, nowNanos);
       isAwaited |= input.read.isActive();
     }
-    StoredVersion cached = fetch.mayBeCached && !fetch.isEnded ? findCached(fetch.input) : null;
+    StoredVersion cached =
+        fetch.earlierAnswer != null && !fetch.isEnded ? findCached(fetch.input) : null;
     if (cached != null || !isAwaited || nowNanos >= fetch.getExpiryNanos()) {
       endFetch(fetch, Outcome.ENDED, cached, nowNanos);
     } else if (!fetch.isOnControl && nowNanos >= fetch.retryNanos) {

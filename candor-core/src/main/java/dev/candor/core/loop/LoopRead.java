@@ -139,6 +139,11 @@ final class LoopRead {
   /** Takes a fetched version that covers {@code input}. */
   void acceptFetched(ReadInput input, StoredVersion stored) {
     input.setValue(stored.value(), stored.currentThrough());
+    recordSource(input, stored);
+  }
+
+  /** Records that {@code stored} was fetched, so that the read is no hit. */
+  void recordSource(ReadInput input, StoredVersion stored) {
     if (!stored.value().version().equals(input.cachedVersion)) {
       source = ReadResult.Source.MISS;
     } else if (source == ReadResult.Source.HIT) {

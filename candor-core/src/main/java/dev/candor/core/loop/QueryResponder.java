@@ -4,6 +4,7 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader.StoredVersion;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.read.ShardBudget;
@@ -11,11 +12,12 @@ import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.FillStatus;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers other edges' queries on one loop. A query waits briefly for a stream that is behind the
- * asker's. A version that is not held is fetched by the control thread, so that the region asks the
- * leader once.
+ * Answers other edges' queries on one loop. A query for a version that is still current here waits
+ * briefly for a stream that is behind the asker's. A version that is not held is fetched by the
+ * control thread, so that the region asks the leader once.
  */
 final class QueryResponder {
   /**
@@ -25,6 +27,12 @@ final class QueryResponder {
   static final long MAX_LAG_TICKS = 30;
 
   static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(MAX_LAG_TICKS);
+
+  /**
+   * A holder whose stream is further behind may have lost it, and fetches nothing for the query.
+   */
+  static final long MAX_FETCHED_LAG_TICKS = TimeUnit.NANOSECONDS.toMillis(Stamps.LEASE_NANOS);
+
   static final int SHARED_WAITING_COUNT = 16_384;
 
   private record EarlyQuery(Address asker, LoopMessage.Query query, long expiryNanos) {}
@@ -65,11 +73,12 @@ final class QueryResponder {
     if (tryAnswer(asker, query)) {
       return;
     }
-    if (lagTicks > MAX_LAG_TICKS) {
-      sendRefusal(asker, query, false);
+    boolean awaitsStream = lagTicks > 0 && mayStreamAnswer(query);
+    if (awaitsStream && lagTicks > MAX_LAG_TICKS) {
+      leaveToAsker(asker, query);
     } else if (!budget.tryAcquire(shard, 1)) {
       sendRefusal(asker, query, true);
-    } else if (lagTicks > 0) {
+    } else if (awaitsStream) {
       earlyQueries.add(new EarlyQuery(asker, query, nowNanos + MAX_LAG_NANOS));
     } else {
       fetchOnControl(asker, query);
@@ -88,30 +97,59 @@ final class QueryResponder {
         }
       } else if (nowNanos >= early.expiryNanos) {
         budget.release(query.shard(), 1);
-        sendRefusal(early.asker, query, false);
+        leaveToAsker(early.asker, query);
       } else {
         earlyQueries.add(early);
       }
     }
   }
 
+  private boolean tryAnswer(Address asker, LoopMessage.Query query) {
+    LoopMessage.Answer answer = findAnswer(query, query.tick());
+    if (answer != null) {
+      sendAnswer(asker, query, answer);
+    }
+    return answer != null;
+  }
+
   /**
-   * A new history is published while the received tick is 0, which it stays until the old versions
-   * are dropped. A version between two loads of one chain therefore belongs to that chain.
+   * Returns a version that is current through {@code minTick}, or null.
+   *
+   * <p>A new history is published while the received tick is 0, which it stays until the old
+   * versions are dropped. A version between two loads of one chain therefore belongs to that chain.
    */
   @SuppressWarnings("ReferenceEquality")
-  private boolean tryAnswer(Address asker, LoopMessage.Query query) {
+  private LoopMessage.@Nullable Answer findAnswer(LoopMessage.Query query, long minTick) {
     ShardStream stream = context.state().getStream(query.shard());
     EpochChain chain = stream.getChain();
     if (chain == null || stream.getReceivedTick() == 0) {
-      return false;
+      return null;
     }
+    StoredVersion held = context.heldValues().findVersion(query.shard(), query.key(), minTick);
+    return held == null || held.currentThrough() < minTick || stream.getChain() != chain
+        ? null
+        : createAnswer(query, chain, held);
+  }
+
+  /** Returns false if no later delta can make a held version answer {@code query}. */
+  private boolean mayStreamAnswer(LoopMessage.Query query) {
+    long receivedTick = context.state().getStream(query.shard()).getReceivedTick();
     StoredVersion held = context.heldValues().findVersion(query.shard(), query.key(), query.tick());
-    if (held == null || held.currentThrough() < query.tick() || stream.getChain() != chain) {
-      return false;
+    return query.tick() - receivedTick > MAX_FETCHED_LAG_TICKS
+        || (held != null && held.currentThrough() >= receivedTick);
+  }
+
+  /**
+   * The packet of the refusal also carries the version that is current as far as this stream has
+   * come. The asker's stream usually confirms it, which saves a second query.
+   */
+  private void leaveToAsker(Address asker, LoopMessage.Query query) {
+    long receivedTick = context.state().getStream(query.shard()).getReceivedTick();
+    LoopMessage.Answer answer = findAnswer(query, receivedTick);
+    if (answer != null && fitsDatagram(answer)) {
+      network.send(asker, answer);
     }
-    sendAnswer(asker, query, chain, held);
-    return true;
+    sendRefusal(asker, query, false);
   }
 
   /** Releases the query's budget at its end. Without a version, the asker's own timeout applies. */
@@ -126,27 +164,33 @@ final class QueryResponder {
         (status, chain, stored, _) -> {
           budget.release(query.shard(), 1);
           if (stored != null && chain != null) {
-            sendAnswer(asker, query, chain, stored);
+            sendAnswer(asker, query, createAnswer(query, chain, stored));
           } else if (status == FillStatus.OVERLOADED) {
             sendRefusal(asker, query, true);
           }
         });
   }
 
-  private void sendAnswer(
-      Address asker, LoopMessage.Query query, EpochChain chain, StoredVersion stored) {
-    if (!LoopMessage.Answer.canCarry(query.key(), stored.value())) {
+  private void sendAnswer(Address asker, LoopMessage.Query query, LoopMessage.Answer answer) {
+    if (fitsDatagram(answer)) {
+      network.send(asker, answer);
+    } else {
       sendRefusal(asker, query, false);
-      return;
     }
-    network.send(
-        asker,
-        new LoopMessage.Answer(
-            query.loopIndex(),
-            query.shard(),
-            chain.incarnation(),
-            chain.getCurrentEpoch(),
-            new Fill(query.key(), stored, false)));
+  }
+
+  private static boolean fitsDatagram(LoopMessage.Answer answer) {
+    return LoopMessage.Answer.canCarry(answer.fill().key(), answer.fill().stored().value());
+  }
+
+  private static LoopMessage.Answer createAnswer(
+      LoopMessage.Query query, EpochChain chain, StoredVersion stored) {
+    return new LoopMessage.Answer(
+        query.loopIndex(),
+        query.shard(),
+        chain.incarnation(),
+        chain.getCurrentEpoch(),
+        new Fill(query.key(), stored, false));
   }
 
   private void sendRefusal(Address asker, LoopMessage.Query query, boolean isOverloaded) {

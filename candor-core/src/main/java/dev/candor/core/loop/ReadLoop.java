@@ -347,6 +347,9 @@ public final class ReadLoop implements StateMachine {
         refuseRead(read, ReadResult.Cause.OVERLOADED, input.shard);
       } else if (outcome == LoopFetches.Outcome.DELEGATE
           || (stored != null && read.isTooLarge(input, stored.value()))) {
+        if (stored != null) {
+          read.recordSource(input, stored);
+        }
         delegateRead(read, nowNanos);
       } else {
         if (stored != null) {

@@ -1,5 +1,6 @@
 package dev.candor.core.region;
 
+import dev.candor.core.cache.SlotLog;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,9 @@ final class ReadInterest {
 
   private static final int PUSH_BYTES_PER_READ = 3 << 10;
 
+  /** Further reads of one key in a report interval share a request, and so pay for no pushes. */
+  private static final int MAX_PAYING_READS_PER_KEY = 3;
+
   /** A request for a large value is slow, so each read of one pays for this many pushes. */
   private static final int PUSHES_PER_LARGE_READ = 16;
 
@@ -41,6 +45,7 @@ final class ReadInterest {
   private long generation;
   private long periodStartNanos;
   private double readsPerSecond;
+  private double payingReadsPerSecond;
   private double largeBytesPerSecond;
   private long decayNanos = Stamps.NONE;
 
@@ -51,11 +56,15 @@ final class ReadInterest {
     }
   }
 
-  /** Adds this edge's or a follower's reads, which took {@code largeBytes} of large values. */
-  void recordReads(long count, long largeBytes, long nowNanos) {
-    if (count > 0) {
-      readsPerSecond = getReadsPerSecond(nowNanos) + (double) count;
-      largeBytesPerSecond = largeBytesPerSecond * computeDecay(nowNanos) + (double) largeBytes;
+  /** Adds this edge's reads of one report interval, or a follower's. */
+  void recordReads(SlotLog.Reads reads, long nowNanos) {
+    if (reads.count() > 0) {
+      readsPerSecond = getReadsPerSecond(nowNanos) + (double) reads.count();
+      payingReadsPerSecond =
+          payingReadsPerSecond * computeDecay(nowNanos)
+              + (double) Math.min(reads.count(), MAX_PAYING_READS_PER_KEY * reads.keyCount());
+      largeBytesPerSecond =
+          largeBytesPerSecond * computeDecay(nowNanos) + (double) reads.largeBytes();
       decayNanos = nowNanos;
     }
   }
@@ -83,7 +92,8 @@ final class ReadInterest {
    * Returns the push budget of one of this edge's {@code slotCount} slots. It grows with the reads.
    */
   int computePushBytesPerSecond(int slotCount, int shardCount, long nowNanos) {
-    double pushedReads = Math.max(0, getReadsPerSecond(nowNanos) - MIN_PUSHED_READS_PER_SECOND);
+    double pushedReads =
+        Math.max(0, payingReadsPerSecond * computeDecay(nowNanos) - MIN_PUSHED_READS_PER_SECOND);
     double smallBytes =
         (double) REGION_PUSH_BYTES_PER_SECOND / Math.max(2, shardCount)
             + PUSH_BYTES_PER_READ * pushedReads;

@@ -113,7 +113,7 @@ final class Replication {
 
   /** Counts reads at this edge, which a follower reports to its owner. */
   void recordReads(SlotLog.Reads reads, long nowNanos) {
-    interest.recordReads(reads.count(), reads.largeBytes(), nowNanos);
+    interest.recordReads(reads, nowNanos);
     unreportedReadCount = isFollowing() ? unreportedReadCount + reads.count() : 0;
   }
 
@@ -199,7 +199,7 @@ final class Replication {
     CopySender session = findSender(peer);
     if (session != null) {
       session.onAck(ack, nowNanos);
-      interest.recordReads(ack.readCount(), 0, nowNanos);
+      interest.recordReads(new SlotLog.Reads(ack.readCount(), ack.readCount(), 0), nowNanos);
       ack.interest().forEach(interest::addRenewal);
       if (ack.readCount() > 0 && slot.isOwner()) {
         link.markActive(nowNanos);

@@ -35,6 +35,7 @@ final class LoopFixture implements Network, ControlPath {
   final ReadLoop loop;
   final List<LoopMessage> sent = new ArrayList<>();
   final List<ReadRequest> controlReads = new ArrayList<>();
+  final List<Consumer<ReadResult>> readCallbacks = new ArrayList<>();
   final List<FetchRequest> controlFetches = new ArrayList<>();
   final List<Callback> fetchCallbacks = new ArrayList<>();
   HolderRoutes routes = new HolderRoutes(3);
@@ -141,6 +142,7 @@ final class LoopFixture implements Network, ControlPath {
   @Override
   public void read(ReadRequest request, Consumer<ReadResult> callback, long nowNanos) {
     controlReads.add(request);
+    readCallbacks.add(callback);
   }
 
   @Override

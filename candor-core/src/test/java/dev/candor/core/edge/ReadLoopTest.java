@@ -15,6 +15,7 @@ import dev.candor.core.node.Address;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FillStatus;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** The read rule, the fetches and the answers of one loop. */
@@ -357,6 +358,41 @@ class ReadLoopTest {
     assertThat(fixture.sent)
         .containsExactly(
             createRefusal(100), createRefusal(100), createRefusal(200), createRefusal(110));
+  }
+
+  @Test
+  void laggingHolderSendsItsCurrentVersionWithTheRefusal() {
+    edge.receiveFill(PRICE, 7, 50, 100);
+    fixture.receiveMessage(createQuery(200, 1));
+
+    assertThat(fixture.sent).hasSize(2).endsWith(createRefusal(200));
+    assertThat(((LoopMessage.Answer) fixture.sent.getFirst()).fill().stored().currentThrough())
+        .isEqualTo(100);
+  }
+
+  @Test
+  void laggingHolderFetchesAVersionThatItLacksAtOnce() {
+    fixture.receiveMessage(createQuery(200, 1));
+
+    fixture.runThreads();
+    assertThat(fixture.sent).isEmpty();
+    assertThat(fixture.controlFetches).hasSize(1);
+  }
+
+  @Test
+  void versionThatCameWithARefusalIsCachedBeforeTheReadAndIsNoHit() {
+    List<Object> read = fixture.startRead(PRICE);
+    fixture.receiveAnswer(PRICE, 7, 50, 90);
+    fixture.receiveMessage(createRefusal(100));
+    assertDelegated(read);
+
+    var cached = Objects.requireNonNull(edge.cache.get(PRICE));
+    fixture
+        .readCallbacks
+        .getFirst()
+        .accept(new ReadResult.Served(List.of(cached.getValue()), ReadResult.Source.HIT));
+    fixture.runThreads();
+    assertThat(read).containsExactly(50L, ReadResult.Source.MISS);
   }
 
   @Test

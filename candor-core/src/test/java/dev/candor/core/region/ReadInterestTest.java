@@ -2,6 +2,8 @@ package dev.candor.core.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.cache.SlotLog;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,9 +16,18 @@ class ReadInterestTest {
     long nowNanos = 0;
     for (int count = 0; count < 10 * readsPerSecond; count++) {
       nowNanos += 1_000_000_000L / readsPerSecond;
-      interest.recordReads(1, 0, nowNanos);
+      interest.recordReads(new SlotLog.Reads(1, 1, 0), nowNanos);
     }
 
     assertThat(interest.computePushBytesPerSecond(3, 64, nowNanos)).isBetween(minBytes, maxBytes);
+  }
+
+  @Test
+  void keyThatEveryEdgeReadsAtOnceDoesNotRaiseThePushBudget() {
+    ReadInterest interest = new ReadInterest();
+    interest.recordReads(new SlotLog.Reads(1_337, 1, 0), 0);
+
+    assertThat(interest.computePushBytesPerSecond(3, 64, 0)).isLessThan(9_000);
+    assertThat(interest.getReadsPerSecond(0)).isEqualTo(1_337);
   }
 }
