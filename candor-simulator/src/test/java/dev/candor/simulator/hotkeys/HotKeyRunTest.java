@@ -73,6 +73,8 @@ class HotKeyRunTest {
   void stormStaysWithinThePushBudgetAndDelaysNoDelta() {
     Consumer<HotKeyOptions> storm =
         options -> {
+          // Only reads of distinct keys raise the budget.
+          options.keyCount = 20;
           options.stormKeyCount = 100_000;
           options.duration = Duration.ofSeconds(1);
         };
