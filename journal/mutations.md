@@ -76,7 +76,8 @@ The simulator has no real store, so these ran against unit tests only.
 | A lookup loads the received tick after the record's validity | `SlotLogConcurrencyTest.lookupNeverTakesAVersionForCurrentAtTheTickThatReplacedIt` |
 | A lookup does not check the tail after copying the body | `SlotLogConcurrencyTest.lookupNeverReturnsBytesOfAReusedPage` |
 | A delta closes only the first record under its ID | `SlotLogTest.logAndFollowerAgreeWithTheHistory` |
-| A moved record stays open, but is not indexed | the same |
+| A batch of IDs marks its hits in 32 bits | `SlotLogTest.longListOfIdsClosesExactlyItsRecords` |
+| A moved record stays open, but is not indexed | `SlotLogTest.logAndFollowerAgreeWithTheHistory` |
 | A record is opened without asking the stream | `SlotLogTest.versionThatADeltaHasOvertakenIsNotOpened` |
 | A lookup compares only the key's hash and length | `SlotLogTest.keysWithOneHashAreToldApart` |
 | A cursor skips every moved record | `SlotLogTest.followerIsSentAMovedRecordOnlyIfTheTailOvertookIt` |

@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,26 @@ class SlotLogTest {
 
     assertThat(keys).map(this::getCurrentThrough).containsOnly(START_TICK);
     assertThat(List.of("/other", "/pushed")).map(this::getCurrentThrough).containsOnly(edge.tick);
+  }
+
+  @Test
+  void longListOfIdsClosesExactlyItsRecords() {
+    IntStream.range(0, 600)
+        .filter(id -> id % 3 > 0)
+        .forEach(id -> edge.pushVersion("/" + id, id, 10));
+    edge.store.invalidateIds(
+        0,
+        START_TICK,
+        START_TICK + 10,
+        IntStream.range(0, 300).map(index -> 2 * index).toArray(),
+        5,
+        200);
+
+    assertThat(IntStream.range(0, 600).filter(id -> id % 3 > 0))
+        .allMatch(
+            id ->
+                edge.store.findNewest(0, "/" + id).isOpen()
+                    != (id % 2 == 0 && id >= 10 && id < 410));
   }
 
   @Test
