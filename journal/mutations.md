@@ -187,3 +187,13 @@ Each mutation failed these tests of `RejoinTest`.
 | The range shrinks before the invalidations | `HitPathConcurrencyTest.missedTicksNeverConfirmTheEntryThatTheyInvalidate` |
 | A hit loads the entry's flag before the range | the same |
 | A hit loads the range before the lease | `HitPathConcurrencyTest.leaseOfARejoinedStreamNeverVouchesForAnUnconfirmedEntry` |
+
+## Changes of replicas
+
+| Mutation | Test that failed |
+| --- | --- |
+| The settings give the members | `ReplicaChangeTest.settingsWithTwoOtherAddressesFormNoSecondMajority` |
+| A single copy ignores its host's memory | `SingleCopyConversionTest.diskFromBeforeTheConversionLeadsNoSecondShard` |
+| A loss counts as accepted when there is no peer | `RecoveryGateTest.onlyVoterReportsALossOnlyOnAnOldDisk` |
+| A restored shard forgets what outranked it before it served | `ReplicaGossipTest.restoredShardOvertakesALaterVersionOnlyOnceItServes` |
+| In the model, calls carry no set, or learners count | `ReplicaSetModelTest.modelDetectsAShortcut` requires a violation of each |

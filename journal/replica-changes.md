@@ -77,3 +77,21 @@ Instead, a leader with a fresh stamp raises a *generation* above whatever outran
 
 Two more bugs appeared in unit tests. "Every peer has accepted the loss" was true of no peers, so a single voter on an old disk forgot the writes that its host remembered.
 And an edge offered its summary to a restored shard only once, before that served.
+
+A script moved one of two shards through 1, 5, 3, 4, 1, 2 and 1 replicas, until none of its addresses was left. All processes shared 3 busy cores. Three writers entered at the other shard and only followed redirects; no request was repeated.
+Three removed replicas then returned, an edge started with the first list, and every node restarted with its first settings. `candor check` found no violation in any run.
+
+| Run | Reads, refused | Writes, failed | The single copy's commits waited for |
+| --- | --- | --- | --- |
+| Stored keys | 30,672, 0 | 7,812, 0 | not recorded |
+| SIGKILL of one or all replicas in each of 12 changes, some with their memory | 63,562, 4,912 | 16,197, 1,679 | 98 ms |
+| PostgreSQL | 33,996, 0 | 8,781, 18 | 41 ms |
+| PostgreSQL, after the fix below | 39,224, 0 | 9,763, 0 | 79 ms |
+
+In the second run, the shard was often at one or two voters, where a kill stops it. The third shows an older fault: a successor refused the HTTP writes that had waited for it, until its session had read the checkpoint. They now wait for that too.
+The checker saw only the stored keys; the script compared the reads of a row with its commits.
+
+`ReplicaSetModelTest` runs rules 1 to 3 on an ideal Raft with the real `ReplicaSet` and `Quorum`, without lost disks. 20,000 seeds pass. It finds a violation if calls carry no set, or if learners count.
+The simulator's shards do not change their replicas.
+
+The change adds about 4,700 lines to the product, and removes 630.

@@ -543,7 +543,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     OriginStatus current = status;
     boolean isStarting =
         leaderIndex == getOwnIndex()
-            && current.state() != OriginStatus.State.SERVING
+            && (current.state() != OriginStatus.State.SERVING
+                || (source != null && source.isStarting()))
             && current.rollback() == null;
     return isStarting || leaderIndex == ShardStore.NO_LEADER;
   }

@@ -146,6 +146,12 @@ public final class PostgresSource implements AutoCloseable {
     }
   }
 
+  /** Returns whether this new leader has yet to find out {@link #mayDeleteUnmappedKeys}. */
+  public boolean isStarting() {
+    SessionLoop loop = findActiveLoop();
+    return loop != null && loop.isStarting();
+  }
+
   /** Returns whether a snapshot could delete a key that an HTTP client writes now. */
   public boolean mayDeleteUnmappedKeys() {
     SessionLoop loop = findActiveLoop();

@@ -22,6 +22,7 @@ final class SessionLoop {
   private final Thread thread;
   private volatile @Nullable SourceSession session;
   private volatile boolean mayDeleteUnmappedKeys = true;
+  private volatile boolean isStarting = true;
 
   SessionLoop(SourceContext context, @Nullable SessionLoop predecessor) {
     this.context = context;
@@ -60,6 +61,11 @@ final class SessionLoop {
     return mayDeleteUnmappedKeys;
   }
 
+  /** Returns true until the first session has read the store, or has failed to. */
+  boolean isStarting() {
+    return isStarting;
+  }
+
   private void runSessions(@Nullable Thread previousThread) {
     try {
       if (previousThread != null) {
@@ -72,6 +78,7 @@ final class SessionLoop {
       while (!isCancelled()) {
         long startNanos = System.nanoTime();
         snapshotReason = runSession(snapshotReason);
+        isStarting = false;
         backoffMillis =
             System.nanoTime() - startNanos > STABLE_SESSION_NANOS
                 ? MIN_BACKOFF_MILLIS
@@ -98,6 +105,7 @@ final class SessionLoop {
       stored = stored == null ? null : MisplacedRows.deleteUnmappedMarkers(context, writer, stored);
       mayDeleteUnmappedKeys =
           stored != null && !context.listKeyPatterns().containsAll(stored.keyPatterns());
+      isStarting = false;
       SourceSession started =
           new SourceSession(context, writer, stored, () -> mayDeleteUnmappedKeys = false);
       session = started;
