@@ -71,5 +71,6 @@ With all four and that correction, every edge got each gap exactly once in 18 of
 
 - **We expected the control lock to show in the total.** It moved the work from one thread to the other and saved 100 wake-ups a second, but deleting `ReadCoalescer` doubled a gateway's wake-ups, and in a region of 24 the two cancel.
 - When the top two levels of 40 edges pause, and then their successors, a lease still lapses for 2 of 500 seeds (381 and 467, for up to 0.74 s). In seed 381, two edges have only each other as live peers. Letting an acting reserve probe random members while most shards lag changed neither, and was dropped.
+  Later, other seeds lapsed (188, 214 and 413 of about 430). An edge whose sources are silent now probes random members even if a peer answers, and none of 500 seeds lapses; the oldest lease was 894 ms.
 - Pongs and digests still travel in their own packets. Holding them for the next frame would save 6 of a leaf's wake-ups a second, about 0.03% of a core by estimate, and needs a queue for each subscriber. Not built.
 - Lincheck no longer finds a tick that is published before its invalidation, even in 6,000 interleavings. We did not find out why. `DeltaApplierTest` checks that order directly.

@@ -36,7 +36,7 @@ The first row counts leases and not reads, and its builds also differ by the agg
 100% of the repeat hits and of the cached keys, and violated no promise; they had too few probes to count. **The target of 0.5 s is not shown, and a small gap may now heal later than before.**
 
 The cause was not traced. One guess: a read after the rejoin needs a revalidation, which waits for the value log's new connection, and its flight
-notices a restored entry only at its next retry. `Flights.poll` could route its flights again when the missed ticks change. A full gap on processes, and a heal in a storm, were not run.
+notices a restored entry only at its next retry. `Flights.poll` could route its flights again when the missed ticks change. **That was tried, and dropped:** three alternating heals took 767, 743 and 448 ms without it, and 479, 494 and 735 ms with it, and a simulated read was no sooner. The two groups are about a round trip apart, for a cause that is still unknown. A full gap on processes, and a heal in a storm, were not run.
 
 ## What failed
 

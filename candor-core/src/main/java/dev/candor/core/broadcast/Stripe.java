@@ -288,7 +288,7 @@ final class Stripe {
         laggingShards.stream().anyMatch(shard -> !context.isFarBehind(shard, nowNanos));
     // The probes that this round sends have had no time for an answer.
     boolean isUnanswered = probes.arePeersSilent(current::isPreceding);
-    boolean hasNoPeer = hasLostSources(nowNanos) && probes.arePeersSilent(_ -> true);
+
     if (isUrgent
         && turn.isFirstReserve()
         && probes.areConnectedPeersSilent()
@@ -310,10 +310,11 @@ final class Stripe {
     if (isUrgent) {
       probePeers(2 * laggingShards.size() > shards.size(), nowNanos);
     }
-    if ((hasNoPeer || (selector.isActingReserve() && isUnanswered))
+    if ((hasLostSources(nowNanos) || (selector.isActingReserve() && isUnanswered))
         && !wasLastAnswerLate
         && laggingShards.stream().anyMatch(shard -> selector.hasLease(shard, nowNanos))) {
-      // The origins may have admitted four other reserves, which none of this edge's peers follows.
+      // The origins may have admitted four other reserves, which none of this edge's live peers
+      // follows.
       probeRandomMember(nowNanos);
     }
     if (!isGateway()) {

@@ -147,7 +147,9 @@ class SlowRelayTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("overlay.seeds", 10));
+    // In the last three, an edge's only live peers are as late as itself.
+    return LongStream.concat(
+        LongStream.rangeClosed(1, Long.getLong("overlay.seeds", 10)), LongStream.of(188, 214, 413));
   }
 
   private void assertHealthyEdgesServeAfter(long timeoutNanos) {
