@@ -13,7 +13,7 @@ These are 16 results of origin hosts, with eight single copies each, from two st
 | 43% to 51% | 204, 231, 1,727, 10,002 |
 
 A write passes about 20 wake-ups in series, 14 of them on the leader's machine, and each can meet a descheduled virtual CPU. A slow follower costs nothing, since the other one answers.
-The rule for a [throttled leader](bugs/throttled-leader-keeps-shard.md) began only at a delay of 75%.
+The rule for a [throttled leader](bugs/throttled-leader-kept-its-shard.md) began only at a delay of 75%.
 
 ## Decision
 
