@@ -180,8 +180,9 @@ final class WriteBuffer implements AutoCloseable {
    */
   long readKeyPrefix(int entry, int depth) {
     ByteBuffer chunk = getChunk(entry);
-    int offset = getField(entry, KEY_OFFSET) + depth;
-    int length = Math.min(Integer.BYTES, getField(entry, KEY_LENGTH) - depth);
+    int keyLength = getField(entry, KEY_LENGTH);
+    int offset = getField(entry, KEY_OFFSET) + Math.min(depth, keyLength);
+    int length = Math.clamp(keyLength - depth, 0, Integer.BYTES);
     long prefix = Integer.toUnsignedLong(chunk.getInt(offset)) & (-1L << (32 - 8 * length));
     return prefix << 3 | length;
   }
