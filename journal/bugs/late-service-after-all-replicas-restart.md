@@ -25,6 +25,6 @@
 
 The cores of the slow run were sampled for its first 14 s, and were idle for 0.2% of that time. By then each replica had used about 9 s of processor time. In the first 8 s, half of it went to the compilers and 40% to the main thread.
 
-**No fix yet.** The delay is 6 to 8 s of processor time a replica, divided by the cores. No timeout or retry leaves them idle, so only a faster start would help. The JVM flags that were tried gain little, or cost steady-state speed.
+**No fix yet.** The delay is 6 to 8 s of processor time a replica, divided by the cores. No timeout or retry leaves them idle, so only a faster start would help. The JVM flags that were tried gain little, or cost steady-state speed. [Deferring the warm-up](../commit-cost.md#a-failover-and-a-start) saved 30% on three cores.
 
 **Benchmark.** `MassRestartBenchmark` has two cases. One restarts nine replicas on one core, with a limit of 10 s until every shard is served. The other limits each replica of one shard to the 1.1 s of processor time that nine replicas on one core get in 10 s. They were tests that were expected to fail, and would have turned flaky as the start gets faster. Those only said that the limit was missed; the benchmark prints by how much.

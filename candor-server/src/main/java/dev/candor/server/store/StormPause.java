@@ -6,7 +6,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Lets one background task wait for the end of a storm, which needs the same processors and disk. A
- * low thread priority would not do, because every safepoint waits for a descheduled Java thread.
+ * low thread priority would not do, because every safepoint waits for a descheduled Java thread
+ * (journal/commit-cost.md).
  */
 final class StormPause {
   /** Exceeds a storm of a second. Backups and the log's purge wait for a paused flush. */
