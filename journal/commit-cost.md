@@ -21,7 +21,7 @@ A C program needs 0.08 for the same commits. The replicas switch threads 6,300 t
 
 | Tried | Result | Kept |
 | --- | --- | --- |
-| A database snapshot caches the metadata records | Commit thread, ms a second: 61, 53 against 62, 58; within the noise | Yes |
+| A database snapshot caches the metadata records | Commit thread, ms a second: 61, 53 against 62, 58, but 48 against 46 side by side. No gain is shown | Yes |
 | A follower's log writer builds the reply, instead of Ratis's pool | That pool's 12 ms a second moved to the other threads, side by side | No: it replaces a private field |
 | Huge pages, which ZGC gets only for code here | 4% less, in one run side by side | No |
 | G1 with huge pages | 12% less when warm, and 11% more in the first minute. Pauses of 4 to 24 ms, about once a second on the leader | No: one leader of 64 would pause in every storm |
@@ -37,7 +37,7 @@ We expected the commit to explain the failed guard on fleets. [CPU steal does](l
 ## A storm on one core
 
 1.25 million keys, 400 reads a second, and twelve storms of 47,000 keys, 4 s apart, with all three replicas on one core. The foreground takes about 780 ms of a storm's second, and the compiler and collector up to 200.
-A flush that began just before it took 300 more, so flushes and folds now pause (`StormPause`). In ten sampled storms, flushes then took at most 16 ms. The builds alternated, except for the second run with the pause.
+A flush takes 150 to 270 ms on free cores, which does not fit, so flushes and folds now pause (`StormPause`). In ten sampled storms, flushes then took at most 16 ms. The builds alternated, except for the second run with the pause.
 
 | Build | Worst of 12, ms | Median | Write p99 |
 | --- | --- | --- | --- |
@@ -49,7 +49,7 @@ A flush that began just before it took 300 more, so flushes and folds now pause 
 ## A storm key
 
 Four storms of 470,000 keys on two cores, beside 100 single writes a second, refused no read and no batch. The write p99 was 60 ms, and 77 with 0.8.0, in one run each.
-They cost 21.0 and 23.2 us a key over three replicas, with the fixed costs: flush 4.7 and 5.2, compaction 2.6 and 3.3. **The target of 5 us is missed.** Three sorted tables alone exceed it.
+They cost 21.0 and 23.2 us a key over three replicas, with the fixed costs: flush 4.7 and 5.2, compaction 2.6 and 3.3. **The target of 5 us is missed.** Flush and compaction alone exceed it.
 
 | Step, in ns a key of one replica, without other threads | 0.8.0 | Now |
 | --- | --- | --- |
