@@ -40,7 +40,7 @@ Simulated, with 1 of 7 hosts paused for 10 s: 13 of 11,598 reads elsewhere timed
 | --- | --- |
 | The version was in transit to the paused owner, or not yet copied. [One refetch](one-refetch.md) forbids a second body until that owner has failed | None. It is about one round trip of a slot's requests, for each slot |
 | The edge had spent its ping budget, so it never suspected the holder, and never repeated its query | An overdue query always gets its first ping. The pool's edges have a larger share |
-| With 3 of 7 hosts paused, all three candidates of some slots were among them, which blocks the shard for 8 s | The candidates are on three hosts, where they were on two or three |
+| With 3 of 7 hosts paused, all three candidates of some slots were among them, which blocks the shard for 8 s | The candidates are on three hosts, where they were on two or three. No two hosts then hold a whole slot. **For three paused hosts it showed no gain:** 205 of 7,648 reads timed out, against 116, in one run each with different slots affected |
 
 On real processes the control threads also rose from 0.4 to 1.5 cores a host. Each verdict on a silent holder searched the 1,337 members, for each of its routes, every 50 ms. That is a binary search now; its gain was not measured.
 
@@ -49,8 +49,15 @@ On real processes the control threads also rose from 0.4 to 1.5 cores a host. Ea
 A run on real hosts counted two things that the simulated region, whose edges are all equally prompt, lacked.
 
 - **On the busiest host, 40% of the loops' queries were refused,** presumably because its holders' streams were over 30 ms behind the askers'. Each took a second query between two control threads.
-  A lagging holder now fetches at once what it lacks, and sends a version that is current so far with its refusal.
-- **A slot had 190 segments a second,** against 100 here. The polls of one probe key raised the push budget of its whole shard, and a miss at the holder counted twice. A key now counts three times in 50 ms at most.
+  A lagging holder now fetches at once what it lacks, and sends a version that is current so far with its refusal. With 140 late edges, control queries and answers fell from 175 to 103 packets a second (simulated).
+- **A slot had 190 segments a second,** against 100 here. The polls of one probe key raised the push budget of its whole shard, and a miss at the holder counted twice. A key now counts three times in 50 ms at most. In that simulated run, segments fell from 773 to 694, and the median read of a recent key rose from 20 to 30 ms. Neither change was measured by itself.
+
+## Large values and a restarted shard, on real processes
+
+At a round trip of 300 ms with TLS and no loss, 1 to 10 values of 200 KB changed 10 to 100 times a second. All 1,694 reads and snapshots were served, with a p99 of at most 634 ms.
+
+After all three replicas of a shard restarted on three cores that they shared with edges and the load, reads were refused for 10.7 and 11.2 s, against a limit of 10. The replicas took 6 to 9 s to open their stores, and 1 to 2 s to replay their logs.
+The refusals were all `shard_unreachable`, so fills are not the cause.
 
 ## Why recently read keys still cross to the origin
 

@@ -33,7 +33,9 @@ machine's load average was 60 to 100. Only the ratios mean much.
 | Heap, MB | 1,870 | 60 |
 
 **The collection meets its target of 0.1 s for one shard. The push misses its 6 us.** Over half of the samples are at loads from the indexes and from the replaced record, about six cache misses for each holder.
-A segment's lookups could overlap their misses, as `ResidencyFilter` does. That was not tried.
+
+The lookups of a record, a copy or a delta now overlap their misses in batches of 64, as `ResidencyFilter` does, and key IDs have a cheaper hash. In three alternating runs on a busy machine, the mean of four rounds was
+11.9, 10.9 and 11.0 us before, and 6.3, 8.9 and 8.1 us after; the later build also had unrelated changes. **That still misses 6 us.** The rest is spread over compaction, encoding the copies and the pages' own objects, which cost a miss each.
 
 ## Mutations
 
