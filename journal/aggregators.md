@@ -67,4 +67,4 @@ Every real fleet had hosts that lost 15% to 65% of their CPU time. An aggregator
 
 Removing it from the plan's candidates would also move other groups, each of which then goes direct for a trial. So each group has a spare that no load count includes, on another host if possible.
 A gateway changes to it once half of the link's shards have come directly for 8 trials, and back by the same rule. A gateway that is late itself thus changes every 5.4 s, which costs each leader at most one more copy.
-`AggregatorTest.aggregatorThatAnswersButStaysLateIsReplaced` failed before the change. It was not measured on a fleet.
+`AggregatorTest.aggregatorThatAnswersButStaysLateIsReplaced` failed before the change. 2,000 seeds with `--aggregators` had no violation. It was not measured on a fleet.

@@ -137,4 +137,19 @@ These are the runs of [processes of many edges](startup-and-gc.md#processes-of-m
 | All processes paused for 10 s | 191 | None | 100%, from 10 s later | Not timed |
 | A partition from the origins for 10 s | 96 | None | 100%, from 10 s later | 285 ms |
 
-The pause of a third misses the guard of 99.9%. In a simulation of it, a tenth of the other hosts' reads timed out for the whole pause.
+The pause of a third misses the guard of 99.9%. In a simulation of it, a tenth of the other hosts' reads timed out for the whole pause. After the later changes to holders, 5% to 8% did.
+
+## Thirty regions
+
+Real processes did not fit: 30 edge JVMs beside nine replicas never became ready on four cores, where three regions did. So these figures are **simulated**, with 30 regions of 4 edges,
+64 shards of 3 replicas in three sites, 1% loss, 60,000 writes a second, and 500 reads a second in each region. No read was refused.
+
+| Packets a second, in all | Idle | Under load |
+| --- | --- | --- |
+| Aggregated pushes | 54,000 | 54,000 |
+| Clock samples, between 60 gateways and 192 replicas | 43,000 | 43,000 |
+| Holders' reports and grants | 26,000 | 67,000 |
+| Values and their requests | 0 | 111,000; twice that in the first seconds |
+| All | 146,000 | 297,000 |
+
+That is 6,500 a second at each of 45 origin hosts before replication, and 10,000 at a region's only host. Every row has one share for each region. Clock samples are the largest idle cost that the stream does not need, and were not reduced.
