@@ -82,6 +82,20 @@ We had looked for the cause in packets and profiles, which show neither page fau
 No. That fleet took 34 core-hours. The selection failed: a host with 1% steal in the measurement had 39% three minutes later. At 96 edges a host, the median edge had an excess of 12 ms, and only the hosts with steal were late, although they were 30% idle.
 So each wake-up waits for the hypervisor, and the delay follows the number of hops. The tree inside a host now has two hops in place of four, and jitter no longer raises the push interval to 100 ms. **Does that pass?** The fleet is the first one again.
 
+| `1cfa3a46`: hosts; edges a host | Steady: served | Steady: excess p99, ms | Highest steal of an edge host | Storms: served; window p99 |
+| --- | --- | --- | --- | --- |
+| 7; 191 | 100% in four runs | 361 (the first, without spot reads), 71, 143, 193 | 15% and 25% in the last two | 85%, 88%; 2.1 s |
+| 21; 64 | 100% in two runs | 180 (the first, without spot reads), 148 | 50%, 46% | 100%; 776 ms |
+
+The run with 71 ms passed every guard; the others failed the write guard. That fleet took 43 core-hours.
+**At 191 edges a host the step fails:** storms fill the cores without any steal, and the refusals violate convergence. **At 64 a host it passes, narrowly:** no violation, every read served, and 148 ms in the one steady run that used the whole method.
+The climb continues at that density, which allows 13,440 edges on the largest fleet.
+
+## Thirty regions
+
+**Do 64 shards of three replicas feed 30 regions, in a storm, after the loss of an origin host and through a partition?** One machine cannot run 192 replicas at this load, or show the packets that each region costs an origin host.
+The fleet has 45 origin hosts on three sites, a collector, and one host of four edges for each region, on eight sites.
+
 ## Twelve edges on one machine, beside 0.6.0
 
 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
