@@ -36,3 +36,22 @@ A duplicate also usually had a slightly better stamp, so it was applied once mor
 - With 312 objects a shard, probing a tick's 470 IDs with the cache is no cheaper than decoding them. So 20,000 objects cannot reach 20 ms that way.
 - Pongs and digests still have their own packets. All datagrams together were about 9% of the stream threads' time.
 - With G1 and huge pages, the old code took 3.8% against 4.6% (one run each). The pauses of G1 are in the stale window.
+
+## Results
+
+`candor bench stream --edges 48 --separate-edges 0 --objects 20000`, alternately, at a load of 25 to 85. Half of these edges hold slots, two are gateways, and each gets every tick at once. Percent of a core, with the collector:
+
+| Build | Three runs | Wake-ups of the stream threads, an edge and second | Log, MB an edge |
+| --- | --- | --- | --- |
+| `aa7be73c` | 4.24, 2.86, 4.86 | 200 | 5.6 |
+| `055e4869` | 2.79, 3.02, 2.84 | 77 | 2.5 |
+
+**The target of 2.2% is not met here, and in one pair the old build was cheaper.** We do not know why that run was so cheap.
+
+| One run each | Result | Target |
+| --- | --- | --- |
+| 144 edges in three processes, with 300 objects and `fanout` 9 | 1.75% to 1.81%. The interval stayed at its minimum of 23 ms, where it had been 46 to 73. They left the saturation of their start within seconds | 2.2% |
+| Storms, 24 edges that all hold slots, with 20,000 objects | 50 to 126 ms, and 134 for the first | 20 ms |
+
+A leaf with a million objects and a gateway's packets were not measured again. On the fleet, storms still saturate 191 edges on 8 cores: every edge receives 5 MB, which is 1 GB a host through TLS and TCP.
+Only sending an edge fewer of the IDs would change that, for example by a filter of its cache at its parent.
