@@ -20,6 +20,16 @@ A holder whose control thread answered a ping after 125 ms was suspect, although
 | `FetchWindow`: while fetches are overdue, reads wait at their own loop, and choose their ticks afterwards | 31,900 of 32,000, 58,100 of 64,000, and 81,100 of 120,000 (29,900 before) |
 | [Tasks get as much time as I/O](bugs/http2-flood-filled-the-heap.md) | 150 HTTP/2 connections of 128 misses: 41,400 a second with a p99 of 445 ms and no refusal. Before, timeouts and then an `OutOfMemoryError` |
 
+Those single runs overstate the gain at 32,000 and 64,000. Three alternating runs of all steps together, with the default warm-up and the other changes up to `37c6cb53`, gave:
+
+| Load | 0.8.0 | After |
+| --- | --- | --- |
+| The first 15 s at 8,000 a second: refusals, of 120,000 reads | 54,700; 66,300; 40,100 | 8,900; 5,500; 3,000 |
+| 32,000 offered: served a second | all | all |
+| 64,000 offered | 56,800; 61,300; 46,500 | 53,700; 57,000; 63,500 |
+| 120,000 offered | 51,900; 69,400; 52,900 | 83,800; 91,000; 66,700 |
+| The same: p99 of the pipelined refusals, s | 3.2; 3.0; 2.4 | 2.4; 2.8; 2.9 |
+
 With 400 ms more round trip and 3% loss on one of four shards, 99.97% of 4,000 reads a second were served, and none was `overloaded`. The other shards' p99 was 24 ms against 16 before, while the compilers were active again (one run).
 
 **What failed.**

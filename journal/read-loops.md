@@ -72,6 +72,36 @@ The profile is flat, and no Java method has 4% by itself. A dependent load took 
 
 These ran in turn in the same processes. The interval of 2 ms had caused the slower median. A holder also looks in its slot log before its cache now, which was not measured by itself.
 
+## The reference beside 0.6.0
+
+[The performance page](../docs/performance.md#twelve-edges-on-one-machine) has the setup, and the later runs of `37c6cb53`. These are three alternating runs of `99084402`. The host withheld 38, 62 and 2 core-seconds from 0.6.0, and at most 5 from the other.
+
+| Figure | 0.6.0 | `99084402` |
+| --- | --- | --- |
+| 24,000 reads/s: runs that pass every guard | 3 | 3 |
+| The same: excess p99, ms | 26, 17, 12 | 9.9, 9.0, 9.7 |
+| The same: cores an edge | 0.83, 0.74, 0.67 | 0.69, 0.67, 0.67 |
+| The same: read p50, ms | 2.0, 2.0, 1.6 | 2.7, 2.6, 2.6 |
+| Storms: reads served | 99.8%, 99.8%, 100% | 100%, 100%, 100% |
+| The same: read p99, ms; cores an edge | 971, 949, 601; 0.77 to 0.80 | 288, 231, 300; 0.72 to 0.76 |
+| 100,000 reads/s: runs that pass every guard | 1 | 2 |
+| The same: read p50; p99, ms | 46, 38, 30; 357, 257, 218 | 3.8, 4.4, 7.2; 156, 159, 176 |
+| 300,000 reads/s: served | 72%, 76%, 73% | 87%, 99%, 85% |
+
+In storms, `37c6cb53` had a read p99 of 1.5 s or more and took 0.85 to 0.97 cores, while 0.6.0 stayed as here in its two runs without CPU steal. That looks like a regression between the two commits. It has not been bisected.
+
+## Each interface
+
+Hits a second from `h2load`, with TLS, 32 connections and one request on each, at an edge with two loops (one run, busy machine):
+
+| Request | HTTP/1.1 | HTTP/2 |
+| --- | --- | --- |
+| GET of 150 B; a snapshot of two | 57,000; 56,400 | 56,000; 51,800 |
+| GET of 200 KB; a snapshot of two | 7,500; 2,500 | 6,700; 2,400 |
+
+The median hit took 0.3 ms, and 2.2 ms in the Java client, whose code was still cold; a miss took 3.1 and 5.4 ms. Pages and watches were not timed.
+The pipelined mix on one core reached 85,000 and 101,000 a second with 90% to 92% hits, against 82,000 and 119,000 at 0.8.0: no gain.
+
 ## Rejected in the study
 
 | Option | Why |
