@@ -13,6 +13,7 @@ import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.Ports;
 import dev.candor.server.edge.EdgeServer;
 import dev.candor.server.origin.OriginServer;
+import dev.candor.server.origin.ReplicaAdmin;
 import dev.candor.server.origin.StoreAdmin;
 import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.store.StoreIdentity;
@@ -208,6 +209,13 @@ public final class Deployment implements AutoCloseable {
   HttpResponse<String> getAdmin(int nodeIndex, String path)
       throws IOException, InterruptedException {
     return send(createRequest(nodeIndex, Ports.ADMIN_OFFSET, path));
+  }
+
+  HttpResponse<String> changeReplicas(int nodeIndex, String method, String query)
+      throws IOException, InterruptedException {
+    return send(
+        createRequest(nodeIndex, Ports.ADMIN_OFFSET, ReplicaAdmin.PATH + "?" + query)
+            .method(method, HttpRequest.BodyPublishers.noBody()));
   }
 
   HttpResponse<String> acceptLoss(int nodeIndex) throws IOException, InterruptedException {

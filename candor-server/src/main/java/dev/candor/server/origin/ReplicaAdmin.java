@@ -103,18 +103,33 @@ public final class ReplicaAdmin implements HttpHandler {
     }
     Integer timeoutMillis = findNumber(exchange, "timeout_ms", 0, MAX_TIMEOUT_MILLIS);
     Duration timeout =
-        request.equals(ReplicaRequest.LIST)
+        exchange.getMethod().name().equals("GET")
             ? LIST_TIMEOUT
             : timeoutMillis == null ? DEFAULT_TIMEOUT : Duration.ofMillis(timeoutMillis);
+    String removedName =
+        exchange.getMethod().name().equals("DELETE") ? findParameter(exchange, "replica") : null;
+    Address removedAddress = removedName == null ? null : findAddress(removedName);
     exchange.respond(
         CompletableFuture.supplyAsync(
-            () -> runRequest(request, timeout), Thread::startVirtualThread));
+            () -> runRequest(request, removedAddress, timeout), Thread::startVirtualThread));
   }
 
-  private FullHttpResponse runRequest(ReplicaRequest request, Duration timeout) {
+  /**
+   * Answers {@code request}. Unlike an ID, {@code removedAddress} can have been added again, so
+   * this origin's own set does not confirm its removal.
+   */
+  private FullHttpResponse runRequest(
+      ReplicaRequest request, @Nullable Address removedAddress, Duration timeout) {
     try {
       ReplicaAnswer answer = repeatRequest(request, timeout);
-      if (answer.outcome() == Outcome.DONE || request.equals(ReplicaRequest.LIST)) {
+      if (answer.outcome() == Outcome.DONE
+          && removedAddress != null
+          && answer.set().findByAddress(removedAddress) != null) {
+        String detail = removedAddress + " has been added again; repeat the request";
+        answer = new ReplicaAnswer(Outcome.UNAVAILABLE, detail, answer.set(), List.of());
+      }
+      if (answer.outcome() == Outcome.DONE
+          || (request.equals(ReplicaRequest.LIST) && removedAddress == null)) {
         return Responses.createJson(HttpResponseStatus.OK, createListing(answer));
       }
       Problem problem =
@@ -204,8 +219,8 @@ public final class ReplicaAdmin implements HttpHandler {
               NOT_MEMBER_CAUSE, "this origin has not copied its shard; ask another replica")
           .toException();
     }
-    Integer id = name.matches("[0-9]{1,9}") ? Integer.valueOf(name) : null;
-    Address address = id == null ? parseAddress(name) : null;
+    Address address = findAddress(name);
+    Integer id = address == null ? Integer.valueOf(name) : null;
     for (Replica replica : set.replicas()) {
       if (Objects.equals(id, replica.id()) || replica.address().equals(address)) {
         return new ReplicaRequest(ReplicaRequest.Action.REMOVE, replica);
@@ -239,6 +254,11 @@ public final class ReplicaAdmin implements HttpHandler {
     } catch (IllegalArgumentException e) {
       throw createBadQuery(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns null if {@code name} is an ID. */
+  private static @Nullable Address findAddress(String name) {
+    return name.matches("[0-9]{1,9}") ? null : parseAddress(name);
   }
 
   private static Address parseAddress(String text) {
