@@ -91,6 +91,27 @@ The run with 71 ms passed every guard; the others failed the write guard. That f
 **At 191 edges a host the step fails:** storms fill the cores without any steal, and the refusals violate convergence. **At 64 a host it passes, narrowly:** no violation, every read served, and 148 ms in the one steady run that used the whole method.
 The climb continues at that density, which allows 13,440 edges on the largest fleet.
 
+### Where the time goes, at 1,337 edges
+
+From the run with 71 ms, and the storms after it. Times are in ms, with a clock error of 1.3 ms on symmetric links. The shares are from `/proc/stat`.
+
+| Phase | Limit, and how it is counted | 50% done | 90% done | Last | Share of the machines' time | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start, until an edge serves | 50,000: 16 GiB touched at 400 MB a second, then 191 edges at 20 a second | 76,022 | 87,622 | 94,437 | Not measured | The last edges that each host starts |
+| Invalidation, median write | 30: the mean one-way delay of the two sites of origins | 59 | 68 | 76 | Edge hosts: about 25% user, 12% to 16% kernel, up to 14% steal, and 46% to over 60% idle until the next push | Pushes inside a host are 38 ms apart |
+| Invalidation, p99 write | 46.5: the one-way delay of the farther site | 92 | 101 | 116 | The same | The hosts with the most steal |
+| Storm, until an origin has acknowledged all | 900: the time over which the keys are offered | 913 | 916 | 937 | Origin hosts: 34% to 49% user, 16% to 21% kernel, 3% to 4% disk, 24% to 45% idle | No tail |
+| Storm, until an edge has applied all | 946: that, plus the delay | 1,140 | 1,805 | 2,783 | Edge hosts: 50% to 58% user, 21% to 28% kernel, under 4% steal, 13% to 27% idle between storms | More work than cores: 5 MB pass through TLS to each edge, 1 GB for a host |
+
+| Request | Limit | Median | p99 |
+| --- | --- | --- | --- |
+| Write | Half a tick and a sync: 6 | 10 | 21 |
+| Hit | No network | 1.1 | 13 |
+| Read of a key that the region read recently | One round trip in the site: 2 | 5.6 | 112: the value was not pushed |
+| Other miss, less its round trip to the origin | 2 | 8.3 | 47 |
+
+In a storm the machines are busy, so each edge must get less to do. Half of the mesh threads' time applies rows, and 14% tests IDs against the cache's filter.
+
 ## Thirty regions
 
 **Do 64 shards of three replicas feed 30 regions, in a storm, after the loss of an origin host and through a partition?** One machine cannot run 192 replicas at this load, or show the packets that each region costs an origin host.

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ReplicaSetModelTest {
   private static final int SEED_COUNT = Integer.getInteger("model.seeds", 300);
   private static final int STEP_COUNT = 3_000;
-  private static final int NODE_COUNT = 6;
+  private static final int REPLICA_COUNT = 6;
 
   /** A rule that one run breaks, to show that the model needs it. */
   enum Shortcut {
@@ -73,7 +73,7 @@ class ReplicaSetModelTest {
       random = new SplittableRandom(seed);
       this.shortcut = shortcut;
       List<Replica> origins =
-          IntStream.range(0, NODE_COUNT)
+          IntStream.range(0, REPLICA_COUNT)
               .mapToObj(index -> new Replica(0, new Address("host", index), 0, 0, null, false))
               .toList();
       ReplicaSet first =
@@ -83,16 +83,16 @@ class ReplicaSetModelTest {
 
     String findViolation() {
       for (int step = 0; step < STEP_COUNT && violation == null; step++) {
-        Node node = nodes.get(random.nextInt(NODE_COUNT));
+        Node node = nodes.get(random.nextInt(REPLICA_COUNT));
         int choice = random.nextInt(200);
         if (choice == 0) {
-          sides = random.nextInt(1 << NODE_COUNT);
+          sides = random.nextInt(1 << REPLICA_COUNT);
         } else if (choice < 4) {
           node.startElection();
         } else if (choice < 8 && !delayed.isEmpty()) {
           delayed.remove(random.nextInt(delayed.size())).run();
         } else if (choice < 14) {
-          node.call(nodes.get(random.nextInt(NODE_COUNT)), _ -> () -> {});
+          node.call(nodes.get(random.nextInt(REPLICA_COUNT)), _ -> () -> {});
         } else if (choice < 90 || inFlight.isEmpty()) {
           node.lead();
         } else {
@@ -216,7 +216,7 @@ class ReplicaSetModelTest {
           log.add(new Entry(term, random.nextInt(), random.nextInt(4) == 0 ? null : proposeSet()));
         }
         commitEntries();
-        Node peer = nodes.get(random.nextInt(NODE_COUNT));
+        Node peer = nodes.get(random.nextInt(REPLICA_COUNT));
         List<Entry> entries = List.copyOf(log);
         long leaderTerm = term;
         call(
@@ -239,7 +239,7 @@ class ReplicaSetModelTest {
       }
 
       private ReplicaSet proposeSet() {
-        Replica origin = nodes.get(random.nextInt(NODE_COUNT)).endpoints;
+        Replica origin = nodes.get(random.nextInt(REPLICA_COUNT)).endpoints;
         Replica member = set.findByEndpoints(origin);
         if (member == null) {
           return set.addLearner(origin, term);
