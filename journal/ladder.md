@@ -117,6 +117,14 @@ In a storm the machines are busy, so each edge must get less to do. Half of the 
 **Do 64 shards of three replicas feed 30 regions, in a storm, after the loss of an origin host and through a partition?** One machine cannot run 192 replicas at this load, or show the packets that each region costs an origin host.
 The fleet has 45 origin hosts on three sites, a collector, and one host of four edges for each region, on eight sites.
 
+**Not yet.** [The manual](../docs/performance.md#thirty-regions) has the figures, from `1cfa3a46`; the fleet took 154 core-hours. No run gave a wrong answer, and at least 99.99% of the reads were served without a fault. But each run had a few reads that timed out, which violates convergence.
+
+- **Handovers.** Leaders changed 181 times in nine minutes, because they [leave machines with steal](leader-placement.md) and return. All 11 refusals that the first three runs printed, in three groups, began within about half a second of a handover. With one handover every 3 s, that may be chance.
+- **A lost origin host** took far longer than on one machine, where writes resumed in 859 ms. It was not traced. A first attempt does not count, because the cut came after the benchmark's window.
+- **The partition** lasted 55 s. The one of 20 minutes was not run, since the step had failed.
+
+An origin took 0.39 to 0.40 cores, and an edge 0.33: four edges hold all 64 shards. The step with eight full regions was not started.
+
 ## Twelve edges on one machine, beside 0.6.0
 
 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
