@@ -590,3 +590,44 @@ Checkers other than the project's judged these runs at `46114881`, on 2 cores.
 | Prefix purges on 3 edges and 3 shards without faults: strict and `ttl` routes, escaped paths, renders in progress, and 11 overflows of the list of 256 | 45 purges; freshness 4,810; `Candor-After` 1,908 | No violation |
 
 **Not tested:** `ttl` routes without a lease, the handover of pages, ranges of large pages, edges that share threads, and any change of a shard's replicas.
+
+## The last check of 0.9.0
+
+A second model, which wrote none of the features, read the changes of replicas and of pages closely, and the safety-critical parts of those to the stream, the read loops and the store.
+Checkers other than the project's judged these runs. Each ran once, on 2 cores that it often shared with a build, so each has few faults.
+
+| Run | Commit | Cases | Result |
+| --- | --- | --- | --- |
+| 3 to 5 replicas: 6 additions and 5 removals under 11 faults, with an old disk, an empty one and removed replicas that return | Just before `dd6acfd1` | 8,822 writes; integrity and freshness 144,948; causal order and no resurrection 143,981; `Candor-After` 35,757; snapshots 24,500; convergence 4,927 | No violation |
+| A PostgreSQL shard, from a single copy: 8 additions and 5 removals under 9 faults, 3 with old disks | The same | Durability 5,478; integrity, freshness, consistent page, commit order and no resurrection 4,401; convergence 287 | No violation |
+| A former single copy on its old disk, beside two replicas | The same | With its host's memory, it rejoined and kept 212 of 212 writes. After a reboot, with an edge running, it refused all 250 | No violation |
+| From a single copy: 4 additions and 3 removals under 7 faults | `f1993470` | 4,782 writes; integrity and freshness 100,002; causal order and no resurrection 99,437; `Candor-After` 23,442; snapshots 13,915; convergence 6,184 | None at edges. The checker failed the run for one origin read without an answer; two of its listed origins had never been started |
+| 24 edges in 4 processes, with batches of up to 4,000 keys, under 3 pauses and 2 kills of a leader | `2381e29a` | 2,816 writes; integrity and freshness 113,918; causal order and no resurrection 113,287; `Candor-After` 17,500; snapshots 7,961; convergence 41,874 | No violation |
+| 4 edges and 2 shards of 3 replicas, under 5 faults | `717fb190` | 4,563 writes; integrity and freshness 125,731; causal order and no resurrection 124,735; `Candor-After` 26,512; snapshots 14,723; convergence 17,503 | No violation |
+| Static pages on 3 edges, twice, under 635 purges and 9 kills, stops and pauses | `2381e29a`, `717fb190` | Exact bodies 4,748 and ranges 3,869; `If-Range` 866; freshness 4,320 strict and 4,034 `ttl`; `Candor-After` 1,402; own user 2,809; expiry 949; one request for an unstorable range 297; compressed values 739 | No violation |
+| 100 clients at a time that read nothing of 7 MB bodies, on a heap of 256 MiB, twice | `2381e29a` | 600 requests | 24 got 503. No heap error, and small pages were served |
+
+The exchange example traded, refused malformed orders, opened in a cut-off region and recovered. While an audit shared its 2 cores, its first request took over 8 s and orders got 503.
+
+| Defect, all fixed before the release | Found by |
+| --- | --- |
+| A `ttl` page [outlived its purge](bugs/ttl-page-outlived-its-purge.md) in two ways, and failed a connected edge in a third | Reading. Only unit tests show them |
+| An old list [confirmed the removal of a member](bugs/removal-was-confirmed-by-an-old-set.md) | A first run of replica changes, which then ended by an error in its script, without a verdict |
+| The checker's exemption of the index 0 also passed a stored value that had lost its tag | Reading |
+
+The model that found them also fixed them, and the fixes have had no second reader. No simulator scenario has `ttl` pages.
+
+| Test | Weaker or changed since 0.8.0 |
+| --- | --- |
+| The checker | A 404 or a `Candor-After` with the index 0 still needs no tag |
+| `LoopPacerTest`, `PushIntervalTest`, `TreePositionTest` | Their limits follow new designs: a poll each 1 ms, the longest interval at 51 ms of lateness instead of 5, and 11 children instead of 6 |
+| `HotKeyRunTest` | Its storm reads 20 keys, since only distinct keys raise the push budget now. Its assertions are unchanged |
+| `WholeFrameTest`, `AuditorIT`, both new | The first allows more frames on the fast path. The second no longer asserts the slowest edge |
+
+The other changed tests keep their assertions, or replace those of a deliberately changed behavior: sampled status, and replicas that followed the settings. `deadReplicaIsReplacedAtAnotherAddress`, which replaces a deleted test, was not read.
+
+**Still broken:** a disk from a time with one voter can lead again after a reboot, if no edge, shard or replica reaches it ([by design](replica-changes.md); not run).
+The reference benchmark's storms [violate convergence](../docs/performance.md) at `37c6cb53`, and did not at `99084402`; this check did not investigate that.
+
+**Not tested:** a crash at each chosen step of a replica change, since the faults fell at random times; changes with TLS, partitions or power losses; killed or partitioned processes of many edges;
+the handover of pages across a change of upstream or on a `jwt` route; `ttl` routes in a long partition under an independent checker; the example's page in a browser; one refetch and no blind serving; and `make audit` and simulator seeds.
