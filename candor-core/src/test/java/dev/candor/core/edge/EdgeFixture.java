@@ -14,6 +14,7 @@ import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
 import dev.candor.core.read.HitPath;
 import dev.candor.core.read.ReadRequest;
@@ -47,7 +48,10 @@ final class EdgeFixture {
   private final List<Fetch> fetches = new ArrayList<>();
   private final ReadScheduler reads =
       new ReadScheduler(
-          new Topology(Collections.nCopies(3, List.of()), List.of(), EdgeFixture::getShard),
+          new Topology(
+              Collections.nCopies(3, List.of(new Address("origin", 1))),
+              List.of(),
+              EdgeFixture::getShard),
           state,
           store,
           hitPath,

@@ -52,7 +52,10 @@ final class LoopFixture implements Network, ControlPath {
         new ReadLoops(
             new LoopContext(
                 SELF,
-                new Topology(Collections.nCopies(3, List.of()), List.of(), EdgeFixture::getShard),
+                new Topology(
+                    Collections.nCopies(3, List.of(new Address("origin", 1))),
+                    List.of(),
+                    EdgeFixture::getShard),
                 edge.state,
                 edge.cache,
                 edge.store,

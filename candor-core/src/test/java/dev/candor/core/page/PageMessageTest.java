@@ -7,6 +7,7 @@ import dev.candor.client.Version;
 import dev.candor.core.WireCopies;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +73,9 @@ class PageMessageTest {
   void purgeKeyOfAPathFollowsThePlacementOfThePath() {
     Topology topology =
         new Topology(
-            List.of(List.of(), List.of()), List.of(), key -> key.startsWith("/pages/") ? 1 : 0);
+            Collections.nCopies(2, List.of(new Address("origin", 1))),
+            List.of(),
+            key -> key.startsWith("/pages/") ? 1 : 0);
 
     assertThat(topology.getShard(PurgeKeys.forPath("/pages/a"))).isEqualTo(1);
   }
