@@ -39,22 +39,13 @@ public final class FlushSchedule {
   public synchronized void recordCommit(long commitBytes, long nowNanos) {
     commitCount++;
     byteCount += commitBytes;
-    detectStorm(commitBytes, nowNanos);
-  }
-
-  /** Takes the size of a commit that does not count for this log. */
-  synchronized void detectStorm(long commitBytes, long nowNanos) {
     if (commitBytes >= STORM_COMMIT_BYTES) {
       stormEndNanos = nowNanos + STORM_GAP_NANOS;
     }
   }
 
-  synchronized boolean isStorming(long nowNanos) {
-    return nowNanos - stormEndNanos < 0;
-  }
-
   public synchronized boolean isDue(long nowNanos) {
-    if (isStorming(nowNanos)) {
+    if (nowNanos - stormEndNanos < 0) {
       return commitCount >= maxCommitCount || byteCount >= MAX_BYTES;
     }
     return commitCount >= intervalFraction * maxCommitCount

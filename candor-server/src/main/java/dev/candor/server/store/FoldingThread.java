@@ -37,8 +37,6 @@ final class FoldingThread implements AutoCloseable {
   }
 
   private void foldLog(RocksStore store) {
-    StormPause pause = store.createStormPause();
-    pause.awaitStormEnd();
     try (StoreSnapshot view = store.openSnapshot()) {
       ChangeFolder.foldLog(
           view,
@@ -46,7 +44,6 @@ final class FoldingThread implements AutoCloseable {
           mutations -> {
             store.write(mutations.getEncoded());
             LockSupport.parkNanos(WRITE_INTERVAL.toNanos());
-            pause.awaitStormEnd();
           });
     } catch (RuntimeException e) {
       if (!thread.isShutdown()) {

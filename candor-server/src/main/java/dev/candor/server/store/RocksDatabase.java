@@ -1,14 +1,11 @@
 package dev.candor.server.store;
 
-import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -116,7 +113,7 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   /** Adds the newest version of each key in {@code buffer}, atomically and durably. */
-  void ingest(WriteBuffer buffer, StormPause pause) {
+  void ingest(WriteBuffer buffer) {
     Path table = directory.resolve(NEW_TABLE_FILE);
     runWhileOpen(
         () -> {
@@ -128,7 +125,7 @@ final class RocksDatabase implements AutoCloseable {
             options
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setTableFormatConfig(createTableFormat(filter));
-            writeTable(buffer, options, table, pause);
+            writeTable(buffer, options, table);
             // The writer evicts the table from the page cache, and its keys are the likeliest
             // reads.
             try (SstFileReader reader = new SstFileReader(options)) {
@@ -227,15 +224,13 @@ final class RocksDatabase implements AutoCloseable {
         .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
   }
 
-  private void writeTable(WriteBuffer buffer, Options options, Path table, StormPause pause)
-      throws RocksDBException {
+  private void writeTable(WriteBuffer buffer, Options options, Path table) throws RocksDBException {
     try (EnvOptions environment = new EnvOptions().setBytesPerSync(BYTES_PER_SYNC);
         SstFileWriter writer = new SstFileWriter(environment, options)) {
       writer.open(table.toString());
       for (int tableIndex = 0; tableIndex < SortedKeys.TABLE_COUNT; tableIndex++) {
         int[] firstEntries = buffer.getSortedKeys().sortTable(tableIndex);
         for (int start = 0; start < firstEntries.length; start += WriteBuffer.PREFETCH_COUNT) {
-          pause.awaitStormEnd();
           int end = Math.min(firstEntries.length, start + WriteBuffer.PREFETCH_COUNT);
           for (int entry : buffer.prefetchNewest(firstEntries, start, end)) {
             writeEntry(buffer, entry, writer);
@@ -290,9 +285,6 @@ final class RocksDatabase implements AutoCloseable {
     final Snapshot snapshot;
     final ReadOptions options;
 
-    /** Every commit reads some, and an absent one tests every table. */
-    private final Map<Long, Optional<byte[]>> metadataValues = new ConcurrentHashMap<>();
-
     RocksSnapshot(Snapshot snapshot) {
       this.snapshot = snapshot;
       this.options = new ReadOptions().setSnapshot(snapshot);
@@ -300,18 +292,6 @@ final class RocksDatabase implements AutoCloseable {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      if (!StoreKeys.isMetadata(key)) {
-        return readValue(key);
-      }
-      Optional<byte[]> value = metadataValues.get(StoreKeys.getNumber(key));
-      if (value == null) {
-        value = Optional.ofNullable(readValue(key));
-        metadataValues.put(StoreKeys.getNumber(key), value);
-      }
-      return value.map(byte[]::clone).orElse(null);
-    }
-
-    private byte @Nullable [] readValue(byte[] key) {
       try {
         return database.get(options, key);
       } catch (RocksDBException e) {

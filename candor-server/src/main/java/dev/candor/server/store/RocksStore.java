@@ -61,7 +61,7 @@ public final class RocksStore implements AutoCloseable {
 
   private volatile @Nullable UncheckedIOException flushFailure;
   private volatile int level0TableCount;
-  private volatile boolean isClosed;
+  private boolean isClosed;
 
   private RocksStore(Path directory, long blockCacheBytes, WriteAheadLog log, WriteBuffer replayed)
       throws IOException {
@@ -125,7 +125,6 @@ public final class RocksStore implements AutoCloseable {
         () -> {
           requireSuccessfulFlush();
           synchronized (writeLock) {
-            schedule.detectStorm(parts[0].remaining(), System.nanoTime());
             layers.getActive().append(parts);
           }
           return true;
@@ -198,15 +197,6 @@ public final class RocksStore implements AutoCloseable {
         throw e;
       }
     }
-  }
-
-  /** Returns a pause that ends early once the buffers have no room for more of the storm. */
-  StormPause createStormPause() {
-    return new StormPause(
-        () ->
-            schedule.isStorming(System.nanoTime())
-                && layers.getUnflushedBytes() < MAX_ACTIVE_BYTES
-                && !isClosed);
   }
 
   /** Frees unused buffers, and flushes if that is due or the last flush has failed. */
@@ -283,7 +273,7 @@ public final class RocksStore implements AutoCloseable {
   private void ingestFrozen() {
     WriteBuffer frozen = layers.getFrozen();
     if (frozen != null) {
-      database.ingest(frozen, createStormPause());
+      database.ingest(frozen);
       layers.dropFrozen();
     }
   }

@@ -11,6 +11,9 @@ import org.agrona.collections.IntArrayList;
 final class SortedKeys {
   static final int TABLE_COUNT = 256;
 
+  /** A sort item is a key prefix of 35 bits and an entry. */
+  private static final int ENTRY_BITS = 28;
+
   /** Inserting a key costs about as much as sorting this many. */
   private static final int INSERTION_COST = 8;
 
@@ -44,9 +47,9 @@ final class SortedKeys {
       if (added.length > sorted.length / INSERTION_COST) {
         int[] all = Arrays.copyOf(sorted, sorted.length + added.length);
         System.arraycopy(added, 0, all, sorted.length, added.length);
-        table.sortedEntries = KeySort.sortEntries(buffer, all);
+        table.sortedEntries = sortEntries(all);
       } else if (added.length > 0) {
-        table.sortedEntries = insertEntries(sorted, KeySort.sortEntries(buffer, added));
+        table.sortedEntries = insertEntries(sorted, sortEntries(added));
       }
       return table.sortedEntries;
     }
@@ -90,5 +93,48 @@ final class SortedKeys {
     }
     System.arraycopy(sorted, start, merged, start + added.length, sorted.length - start);
     return merged;
+  }
+
+  /** Sorts by 4 key bytes at a time, as primitive longs, and then each run of equal prefixes. */
+  private int[] sortEntries(int[] entries) {
+    long[] items = new long[entries.length];
+    Arrays.setAll(items, index -> entries[index]);
+    // Triples of a start, an end and the number of key bytes that are equal within that range.
+    IntArrayList ranges = new IntArrayList();
+    pushRange(ranges, 0, items.length, 0);
+    while (!ranges.isEmpty()) {
+      int depth = ranges.popInt();
+      int end = ranges.popInt();
+      sortRange(items, ranges.popInt(), end, depth, ranges);
+    }
+    Arrays.setAll(entries, index -> getEntry(items[index]));
+    return entries;
+  }
+
+  private void sortRange(long[] items, int start, int end, int depth, IntArrayList ranges) {
+    for (int index = start; index < end; index++) {
+      int entry = getEntry(items[index]);
+      items[index] = buffer.readKeyPrefix(entry, depth) << ENTRY_BITS | entry;
+    }
+    Arrays.sort(items, start, end);
+    int runStart = start;
+    for (int index = start + 1; index <= end; index++) {
+      if (index == end || (items[index] ^ items[runStart]) >>> ENTRY_BITS != 0) {
+        pushRange(ranges, runStart, index, depth + Integer.BYTES);
+        runStart = index;
+      }
+    }
+  }
+
+  private static void pushRange(IntArrayList ranges, int start, int end, int depth) {
+    if (end - start > 1) {
+      ranges.addInt(start);
+      ranges.addInt(end);
+      ranges.addInt(depth);
+    }
+  }
+
+  private static int getEntry(long item) {
+    return (int) item & ((1 << ENTRY_BITS) - 1);
   }
 }

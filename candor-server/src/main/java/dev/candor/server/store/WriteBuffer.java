@@ -143,7 +143,19 @@ final class WriteBuffer implements AutoCloseable {
     for (int index = 0; index < entries.length; index++) {
       entries[index] = getField(firstEntries[start + index], NEWEST);
     }
-    prefetchEntries(entries, entries.length, 4);
+    long sum = 0;
+    for (int entry : entries) {
+      sum += getField(entry, KEY_OFFSET);
+    }
+    for (int entry : entries) {
+      ByteBuffer chunk = getChunk(entry);
+      int keyOffset = getField(entry, KEY_OFFSET);
+      int endOffset = getField(entry, VALUE_OFFSET) + getField(entry, VALUE_LENGTH);
+      for (int line = 0; line < 4; line++) {
+        sum += chunk.get(Math.min(keyOffset + line * CACHE_LINE_BYTES, endOffset));
+      }
+    }
+    prefetchedSum = sum;
     return entries;
   }
 
@@ -180,9 +192,8 @@ final class WriteBuffer implements AutoCloseable {
    */
   long readKeyPrefix(int entry, int depth) {
     ByteBuffer chunk = getChunk(entry);
-    int keyLength = getField(entry, KEY_LENGTH);
-    int offset = getField(entry, KEY_OFFSET) + Math.min(depth, keyLength);
-    int length = Math.clamp(keyLength - depth, 0, Integer.BYTES);
+    int offset = getField(entry, KEY_OFFSET) + depth;
+    int length = Math.min(Integer.BYTES, getField(entry, KEY_LENGTH) - depth);
     long prefix = Integer.toUnsignedLong(chunk.getInt(offset)) & (-1L << (32 - 8 * length));
     return prefix << 3 | length;
   }
@@ -204,42 +215,16 @@ final class WriteBuffer implements AutoCloseable {
       for (; count < PREFETCH_COUNT && reader.getRemainingBytes() > 0; count++) {
         hashes[count] = parseEntry(entryCount + count, reader, bytes, offsetShift);
       }
-      prefetchKeys(hashes, count);
+      long[] table = slots;
+      long sum = 0;
+      for (int index = 0; index < count; index++) {
+        sum += table[hashes[index] & (table.length - 1)];
+      }
+      prefetchedSum = sum;
       for (int index = 0; index < count; index++, entryCount++) {
         linkEntry(entryCount, hashes[index], bytes, getField(entryCount, KEY_OFFSET) - offsetShift);
       }
     }
-  }
-
-  /** Loads the first slot of each hash, and if that has the same hash, its entry and key. */
-  private void prefetchKeys(int[] hashes, int count) {
-    long[] table = slots;
-    int[] entries = new int[PREFETCH_COUNT];
-    int entryIndex = 0;
-    for (int index = 0; index < count; index++) {
-      long slot = table[hashes[index] & (table.length - 1)];
-      entries[entryIndex] = Math.max(0, (int) slot - 1);
-      entryIndex += (int) (slot >>> Integer.SIZE) == hashes[index] ? 1 : 0;
-    }
-    prefetchEntries(entries, entryIndex, 1);
-  }
-
-  /** Loads the fields of {@code count} entries, and then their first {@code lineCount} lines. */
-  private void prefetchEntries(int[] entries, int count, int lineCount) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += getField(entries[index], KEY_OFFSET);
-    }
-    for (int index = 0; index < count; index++) {
-      int entry = entries[index];
-      ByteBuffer chunk = getChunk(entry);
-      int keyOffset = getField(entry, KEY_OFFSET);
-      int endOffset = getField(entry, VALUE_OFFSET) + getField(entry, VALUE_LENGTH);
-      for (int line = 0; line < lineCount; line++) {
-        sum += chunk.get(Math.min(keyOffset + line * CACHE_LINE_BYTES, endOffset));
-      }
-    }
-    prefetchedSum = sum;
   }
 
   /** Sets the fields of {@code entry} from the next mutation, and returns the hash of its key. */
