@@ -36,6 +36,8 @@ We expected the commit to explain the failed guard on fleets. [CPU steal does](l
 
 ## A storm on one core
 
+The pause, the wider sort, the prefetch of keys and the cache of metadata (`047d588d`, `2d718d10`) were [withdrawn](bugs/bulk-load-exhausts-a-small-heap.md).
+
 1.25 million keys, 400 reads a second, and twelve storms of 47,000 keys, 4 s apart, with all three replicas on one core. The foreground takes about 780 ms of a storm's second, and the compiler and collector up to 200.
 A flush takes 150 to 270 ms on free cores, which does not fit, so flushes and folds now pause (`StormPause`). In ten sampled storms, flushes then took at most 16 ms. The builds alternated, except for the second run with the pause.
 

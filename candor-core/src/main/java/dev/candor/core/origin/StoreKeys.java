@@ -211,11 +211,6 @@ public final class StoreKeys {
     return createKey('m', 32);
   }
 
-  /** Returns whether a key is in the table of the shard's few single records. */
-  public static boolean isMetadata(byte[] storeKey) {
-    return storeKey.length == 1 + Long.BYTES && storeKey[0] == 'm';
-  }
-
   /** Returns the tick or index of a key that has one. */
   public static long getNumber(byte[] storeKey) {
     return ByteBuffer.wrap(storeKey).getLong(1);
