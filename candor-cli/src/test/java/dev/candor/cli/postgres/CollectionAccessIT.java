@@ -24,7 +24,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One rollout opens the routes of two collections, removes one and narrows the other. */
+/**
+ * One rollout opens the routes of three collections and a table. It removes one collection, and
+ * narrows another and the table, which the third lists.
+ */
 @Timeout(180)
 class CollectionAccessIT {
   private static final String SETTINGS =
@@ -32,13 +35,19 @@ class CollectionAccessIT {
         tables:
           - table: orders
             key: /accounts/{account}/orders/{id}
-            collections: [{key: '/books/{symbol}', columns: [%s]}]
-      access: {jwt: {jwks_file: %s, issuer: login, audience: candor}}
+            collections: [{key: '/books/{symbol}', columns: [%1$s]}]
+          - table: users
+            key: /users/{team}/{id}
+            columns: [%5$s]
+            collections: [{key: '/teams/{team}'}]
+      access: {jwt: {jwks_file: %2$s, issuer: login, audience: candor}}
       routes:
         - {path: '/carts/{user}', access: %3$s, collection: %4$s}
         - {path: '/carts/{user}/*', access: jwt}
         - {path: '/accounts/{id}/**', access: jwt}
         - {path: '/books/{symbol}', access: %3$s}
+        - {path: '/users/{team}/*', access: %3$s}
+        - {path: '/teams/{team}', access: %3$s}
       """;
 
   @Test
@@ -52,10 +61,13 @@ class CollectionAccessIT {
       database.execute(
           """
           CREATE TABLE orders (account text, id int, symbol text, price int, PRIMARY KEY (account, id));
-          INSERT INTO orders VALUES ('secret', 1, 'A', 5)
+          INSERT INTO orders VALUES ('secret', 1, 'A', 5);
+          CREATE TABLE users (id int, team int, email text, PRIMARY KEY (team, id));
+          INSERT INTO users VALUES (1, 1, 'secret')
           """);
       List<TestDatabase> databases = List.of(database);
-      String privateSettings = SETTINGS.formatted("account, price", keyFile, "jwt", true);
+      String privateSettings =
+          SETTINGS.formatted("account, price", keyFile, "jwt", true, "id, team, email");
       Path config = PostgresCluster.writeConfig(directory, databases, "postgres", privateSettings);
       try (var cluster = PostgresCluster.start(config, 1, 1);
           var edge =
@@ -65,14 +77,14 @@ class CollectionAccessIT {
         cluster.awaitAllTables();
         assertThat(edge.get("/books/A").statusCode()).isEqualTo(401);
 
-        String publicSettings = SETTINGS.formatted("price", keyFile, "public", false);
+        String publicSettings = SETTINGS.formatted("price", keyFile, "public", false, "id, team");
         PostgresCluster.writeConfig(directory, databases, "postgres", publicSettings);
         edge.writeSettings("region: other\n" + Files.readString(config));
         edge.sendSighup();
-        await().until(() -> edge.readLog().contains("Reloaded 4 routes"));
+        await().until(() -> edge.readLog().contains("Reloaded 6 routes"));
         assertSoftly(
             softly -> {
-              for (String key : List.of("/books/A", "/carts/alice")) {
+              for (String key : List.of("/books/A", "/carts/alice", "/users/1/1", "/teams/1")) {
                 softly.check(() -> assertRefusedOnEveryPath(edge, key));
               }
             });
@@ -80,21 +92,27 @@ class CollectionAccessIT {
         // A reload replaces an origin's routes, but not its tables.
         ClusterManifest.Node origin = nodes.getOrigin(0);
         Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + origin.pid()));
-        await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 4 routes"));
+        await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 6 routes"));
         assertRefused(nodes.get(origin, "/books/A"));
+        assertRefused(nodes.get(origin, "/users/1/1"));
 
         nodes.getControl().stopNode(origin.name());
         nodes.getControl().startNode(origin.name());
-        HttpResponse<String> book =
-            await()
-                .atMost(PostgresCluster.TIMEOUT)
-                .until(() -> edge.get("/books/A"), response -> response.statusCode() != 503);
+        HttpResponse<String> book = awaitServed(edge, "/books/A");
         assertThat(book.body()).isEqualTo("[{\"price\":5}]");
         assertThat(book.headers().firstValue("Content-Type"))
             .contains("application/json; candor=collection");
         assertThat(edge.get("/carts/alice").statusCode()).isEqualTo(404);
+        assertThat(awaitServed(edge, "/users/1/1").body()).isEqualTo("{\"id\":1,\"team\":1}");
+        assertThat(awaitServed(edge, "/teams/1").body()).isEqualTo("[{\"id\":1,\"team\":1}]");
       }
     }
+  }
+
+  private static HttpResponse<String> awaitServed(SeparateEdge edge, String key) {
+    return await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(() -> edge.get(key), response -> response.statusCode() != 503);
   }
 
   /** The first read is a miss, and the later ones find the value in the cache. */

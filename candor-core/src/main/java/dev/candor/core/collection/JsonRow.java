@@ -6,10 +6,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a row's body, which is a JSON object without whitespace between its members. */
-final class JsonRow {
+public final class JsonRow {
   /** The offsets of a member's name, its value and its end. */
   private record Member(int start, int valueStart, int end) {}
 
@@ -17,25 +18,42 @@ final class JsonRow {
   private final Map<String, Member> membersByName = new LinkedHashMap<>();
 
   /** A body that is no object has no columns. */
-  JsonRow(byte[] body) {
+  public JsonRow(byte[] body) {
     this.body = body;
     boolean isObject = body.length > 1 && body[0] == '{';
     for (int start = 1; isObject && start < body.length && body[start] == '"'; ) {
       int valueStart = JsonText.findStringEnd(body, start) + 1;
       int end = JsonText.findElementEnd(body, valueStart);
-      membersByName.put(decodeString(start, valueStart - 1), new Member(start, valueStart, end));
+      membersByName.put(
+          decodeString(body, start, valueStart - 1), new Member(start, valueStart, end));
       start = end + 1;
     }
   }
 
+  /**
+   * Returns whether {@code columns} has each column of the row at {@code offset} of {@code json}.
+   */
+  public static boolean hasOnlyColumns(byte[] json, int offset, Set<String> columns) {
+    // Each member follows the opening brace or a comma.
+    int end = offset;
+    while (end + 1 < json.length && json[end] != '}' && json[end + 1] == '"') {
+      int nameEnd = JsonText.findStringEnd(json, end + 1);
+      if (!columns.contains(decodeString(json, end + 1, nameEnd))) {
+        return false;
+      }
+      end = JsonText.findElementEnd(json, nameEnd + 1);
+    }
+    return true;
+  }
+
   /** Returns the column as PostgreSQL prints it, or null if it is NULL or missing. */
-  @Nullable String findText(String column) {
+  public @Nullable String findText(String column) {
     Member member = membersByName.get(column);
     if (member == null) {
       return null;
     }
     return switch (body[member.valueStart]) {
-      case '"' -> decodeString(member.valueStart, member.end);
+      case '"' -> decodeString(body, member.valueStart, member.end);
       case 'n' -> null;
       case 't' -> "t";
       case 'f' -> "f";
@@ -62,7 +80,7 @@ final class JsonRow {
     return output.toByteArray();
   }
 
-  private String decodeString(int start, int end) {
+  private static String decodeString(byte[] body, int start, int end) {
     return JsonText.unescapeString(
         new String(body, start + 1, end - start - 2, StandardCharsets.UTF_8));
   }

@@ -70,7 +70,7 @@ public final class AccessControl implements AutoCloseable {
   private final @Nullable FileReloader<TokenSet> adminTokens;
   private final int accessHash;
   private volatile RouteTable routes;
-  private volatile CollectionPolicy collectionPolicy;
+  private volatile BodyPolicy bodyPolicy;
   private volatile boolean hasPrivateRoutes;
   private volatile @Nullable FileReloader<JwtVerifier> verifier;
 
@@ -80,9 +80,8 @@ public final class AccessControl implements AutoCloseable {
     hasPrivateRoutes = !listClaims(config.routes()).isEmpty();
     allowsAnonymous = access.allowAnonymous();
     postgres = config.postgres();
-    CollectionRules collectionRules = new CollectionRules(config.routes(), postgres);
-    collectionRules.checkAccess(allowsAnonymous);
-    collectionPolicy = new CollectionPolicy(collectionRules, allowsAnonymous);
+    new CollectionRules(config.routes(), postgres).checkAccess(allowsAnonymous);
+    bodyPolicy = new BodyPolicy(config.routes(), postgres, allowsAnonymous);
     ConfigException.require(
         !allowsAnonymous || config.isLoopbackOnly(),
         "access.allow_anonymous",
@@ -116,7 +115,7 @@ public final class AccessControl implements AutoCloseable {
    * Replaces the routes. No thread may be checking a read meanwhile, because a request consults
    * them more than once.
    *
-   * @param reloadedPostgres the section beside {@code configs}. Its collections are those that the
+   * @param reloadedPostgres the section beside {@code configs}. Its tables are those that the
    *     routes were written for, even if the running ones differ
    * @param commit runs its argument under that condition, or throws
    * @throws ConfigException if the routes need credentials that are missing, or let a collection
@@ -134,9 +133,7 @@ public final class AccessControl implements AutoCloseable {
       commit.accept(
           () -> {
             routes = newRoutes;
-            collectionPolicy =
-                new CollectionPolicy(
-                    new CollectionRules(configs, reloadedPostgres), allowsAnonymous);
+            bodyPolicy = new BodyPolicy(configs, reloadedPostgres, allowsAnonymous);
             hasPrivateRoutes = !listClaims(configs).isEmpty();
             verifier = newVerifier;
           });
@@ -148,8 +145,8 @@ public final class AccessControl implements AutoCloseable {
   }
 
   /** Returns the policy of the present routes, which every served value must pass. */
-  public CollectionPolicy getCollectionPolicy() {
-    return collectionPolicy;
+  public BodyPolicy getBodyPolicy() {
+    return bodyPolicy;
   }
 
   /** Returns the hashes of the routes, the settings and the verification keys in force. */

@@ -249,12 +249,12 @@ final class OriginHandler implements HttpHandler {
   }
 
   private void sendValue(HttpExchange exchange, String key, Value value) {
-    // The collection policy protects only the readers that its own routes admit.
+    // The body policy protects only the readers that its own routes admit.
     context.access().checkRead(key, exchange.getHeaders());
     ReadResult.Refused refusal =
         value.isWithheld()
             ? ReadResult.Refused.forWithheld(value)
-            : context.access().getCollectionPolicy().findRefusal(value);
+            : context.access().getBodyPolicy().findRefusal(key, value);
     exchange.respond(
         refusal == null
             ? ValueResponses.render(value, exchange.getHeaders())

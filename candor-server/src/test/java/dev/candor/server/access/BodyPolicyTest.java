@@ -1,0 +1,78 @@
+package dev.candor.server.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.candor.client.Version;
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.CollectionType;
+import dev.candor.core.fill.Value;
+import dev.candor.server.config.ConfigLoader;
+import dev.candor.server.config.NodeConfig;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BodyPolicyTest {
+  private final NodeConfig config =
+      ConfigLoader.parse(
+          """
+          postgres:
+            shards: ['jdbc:postgresql://a/db']
+            tables:
+              - {table: prices, key: '/prices/{id}'}
+              - {table: users, key: '/users/{id}', columns: [id, note, 'a"é']}
+          """);
+  private final BodyPolicy policy = new BodyPolicy(config.routes(), config.postgres(), true);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /users/1  | {"id":1,"note":null}                       | true
+          /users/1  | {"id":1}                                   | true
+          /users/1  | {"id":1,"a\\"é":2}                         | true
+          /users/1  | {"id":1,"note":{"email": ["a", "b"]}}      | true
+          /users/1  | {"id":1,"note":"\\",\\"email\\":1"}        | true
+          /users/1  | {"email":"a","id":1}                       | false
+          /users/1  | {"id":1,"note":{"a":"}"},"email":null}     | false
+          /users/1  | {"id":1,"note":"\\\\","email":null}        | false
+          /users/1  | {"\\x                                      | false
+          /prices/1 | {"id":1,"email":"a"}                       | true
+          /users    | {"id":1,"email":"a"}                       | true
+          """)
+  void rowIsServedOnlyWithTheListedColumns(String key, String body, boolean isPermitted) {
+    assertThat(policy.findRefusal(key, createRow(body)) == null).isEqualTo(isPermitted);
+  }
+
+  @Test
+  void largeRowsKeepTheirOwnResults() {
+    String start = "{\"id\":1,\"note\":\"" + "x".repeat(5_000);
+    Value narrow = createRow(start + "\"}");
+    Value wide = createRow(start + "\",\"email\":1}");
+    for (int readCount = 0; readCount < 2; readCount++) {
+      assertThat(policy.findRefusal("/users/1", narrow)).isNull();
+      assertThat(policy.findRefusal("/users/1", wide)).isNotNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/users, note, true", "/users, email, false", "/prices, email, true"})
+  void collectionOfStoredKeysListsOnlyPermittedRows(
+      String key, String column, boolean isPermitted) {
+    String body =
+        """
+        [{"key":"%s/1","version":"0:1:0","value":"{\\"id\\":1,\\"%s\\":2}"}]"""
+            .formatted(key, column);
+    String type = CollectionType.formatType(CollectionDefinition.forStoredKeys(key));
+    var value = new Value(new Version(0, 1, 0), type, body.getBytes(StandardCharsets.UTF_8));
+
+    assertThat(policy.findRefusal(key, value) == null).isEqualTo(isPermitted);
+  }
+
+  private static Value createRow(String body) {
+    return new Value(
+        new Version(0, 1, 0), "application/json", body.getBytes(StandardCharsets.UTF_8));
+  }
+}
