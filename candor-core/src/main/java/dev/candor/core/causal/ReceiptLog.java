@@ -2,8 +2,10 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.KeySet;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +60,7 @@ final class ReceiptLog {
           return true;
         }
       }
-      return idCount < 0
-          && chunk
-              .largeFrames
-              .get(~idCount)
-              .getRow(chunk.words[offset + HEADER_LENGTH])
-              .contains(keyId);
+      return idCount < 0 && chunk.getLargeKeySet(offset).contains(keyId);
     }
   }
 
@@ -71,7 +68,24 @@ final class ReceiptLog {
   private static final class Chunk {
     final int[] words = new int[CHUNK_LENGTH];
     final List<DeltaFrame> largeFrames = new ArrayList<>();
+
+    /**
+     * The large sets that a lookup has needed, by their receipt's offset. A holder tests each set
+     * once for every pushed value, while most edges test few sets (journal/storm-lookups.md).
+     */
+    final Int2ObjectHashMap<KeySet> parsedSets = new Int2ObjectHashMap<>();
+
     long lastArrivalNanos;
+
+    KeySet getLargeKeySet(int offset) {
+      KeySet keySet = parsedSets.get(offset);
+      if (keySet == null) {
+        DeltaFrame frame = largeFrames.get(~words[offset + ID_COUNT]);
+        keySet = frame.getRow(words[offset + HEADER_LENGTH]).getLargeKeySet();
+        parsedSets.put(offset, keySet);
+      }
+      return keySet;
+    }
 
     long getLong(int index) {
       return (long) words[index] << Integer.SIZE | Integer.toUnsignedLong(words[index + 1]);
@@ -145,6 +159,7 @@ final class ReceiptLog {
     while (!chunks.isEmpty() && nowNanos - chunks.getFirst().lastArrivalNanos > retentionNanos) {
       expired = chunks.removeFirst();
       expired.largeFrames.clear();
+      expired.parsedSets.clear();
       firstAddress += CHUNK_LENGTH;
     }
     chunks.add(expired == null ? new Chunk() : expired);

@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.FrameBuilder;
+import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -28,8 +29,23 @@ final class RecentDeltas {
     }
   }
 
+  /** A row beyond a gap, whose IDs are parsed at the first lookup. */
+  private static final class OutOfOrderRow {
+    final DeltaRow row;
+    private @Nullable KeySet keyIds;
+
+    OutOfOrderRow(DeltaRow row) {
+      this.row = row;
+    }
+
+    boolean contains(int keyId) {
+      keyIds = keyIds == null ? row.parseKeySet() : keyIds;
+      return keyIds.contains(keyId);
+    }
+  }
+
   private final Logs logs;
-  private final ArrayDeque<DeltaRow> outOfOrder = new ArrayDeque<>(0);
+  private final ArrayDeque<OutOfOrderRow> outOfOrder = new ArrayDeque<>(0);
 
   /** Saves the steady stream a load of {@link #outOfOrder}. */
   private boolean hasOutOfOrder;
@@ -86,7 +102,7 @@ final class RecentDeltas {
     lastAddress =
         log.add(lastAddress, lastTick, retainedRow, keyIds, idCount, stampNanos, nowNanos);
     lastTick = toTick;
-    while (hasOutOfOrder && outOfOrder.getFirst().toTick() <= toTick) {
+    while (hasOutOfOrder && outOfOrder.getFirst().row.toTick() <= toTick) {
       outOfOrder.removeFirst();
       hasOutOfOrder = !outOfOrder.isEmpty();
     }
@@ -97,18 +113,18 @@ final class RecentDeltas {
       return;
     }
     // Deltas arrive nearly in order, and a duplicate that is kept does no harm.
-    for (DeltaRow known : outOfOrder.reversed()) {
-      if (known.toTick() < delta.toTick()) {
+    for (OutOfOrderRow known : outOfOrder.reversed()) {
+      if (known.row.toTick() < delta.toTick()) {
         break;
       }
-      if (known.fromTick() == delta.fromTick() && known.toTick() == delta.toTick()) {
+      if (known.row.fromTick() == delta.fromTick() && known.row.toTick() == delta.toTick()) {
         return;
       }
     }
     if (outOfOrder.size() == MAX_OUT_OF_ORDER_COUNT) {
-      forgetThrough(outOfOrder.removeFirst().toTick());
+      forgetThrough(outOfOrder.removeFirst().row.toTick());
     }
-    outOfOrder.add(delta);
+    outOfOrder.add(new OutOfOrderRow(delta));
     hasOutOfOrder = true;
   }
 
@@ -117,8 +133,8 @@ final class RecentDeltas {
     if (tick < forgottenThrough || mayHaveChangedInOrder(keyId, tick)) {
       return true;
     }
-    for (DeltaRow delta : outOfOrder) {
-      if (delta.toTick() > tick && delta.contains(keyId)) {
+    for (OutOfOrderRow delta : outOfOrder) {
+      if (delta.row.toTick() > tick && delta.contains(keyId)) {
         return true;
       }
     }

@@ -129,10 +129,9 @@ public record DeltaRow(
     return count;
   }
 
-  public boolean contains(int keyId) {
-    return isLarge()
-        ? getLargeKeySet().contains(keyId)
-        : Arrays.stream(listIds()).anyMatch(other -> other == keyId);
+  /** Parses the IDs of any row. A caller with several lookups must retain the result. */
+  public KeySet parseKeySet() {
+    return isLarge() ? getLargeKeySet() : createKeySet(listIds());
   }
 
   /** Returns an upper estimate of what this row adds to a frame. */
@@ -145,7 +144,7 @@ public record DeltaRow(
 
   /** Converts this row. Fields of a later release are dropped. */
   public Delta toDelta() {
-    return toDelta(isLarge() ? getLargeKeySet() : createKeySet(listIds()));
+    return toDelta(parseKeySet());
   }
 
   /** Converts a large row without its dependencies, which an invalidation does not need. */

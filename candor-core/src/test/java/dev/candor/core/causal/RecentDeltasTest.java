@@ -2,18 +2,23 @@ package dev.candor.core.causal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecentDeltasTest {
   private static final int ID_COUNT = 20_000;
@@ -82,6 +87,52 @@ class RecentDeltasTest {
 
     assertThat(deltas.mayHaveChanged(10, 9)).isTrue();
     assertThat(deltas.mayHaveChanged(10, 9_998)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 800", "false, 800", "false, 200"})
+  void repeatedLookupsDoNotParseAKeySetAgain(boolean isInOrder, int keyCount) {
+    RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
+    DeltaRow row = createRow(2, 0, keyCount);
+    if (isInOrder) {
+      deltas.addInOrder(2, row, new int[0], 0, 0, 0);
+    } else {
+      deltas.addOutOfOrder(row);
+    }
+    assertThat(deltas.mayHaveChanged(20, 1)).isTrue();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    int lookupCount = 4_000;
+    int changedCount = 0;
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    for (int keyId = 0; keyId < lookupCount; keyId++) {
+      changedCount += deltas.mayHaveChanged(keyId, 1) ? 1 : 0;
+    }
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+    assertThat(changedCount).isEqualTo(lookupCount / 20);
+    // Parsing allocates over 500 B. A lookup allocates only a view and an iterator.
+    assertThat(allocatedBytes / lookupCount).isLessThan(150);
+  }
+
+  @Test
+  void reusedChunkAnswersFromItsNewKeySet() {
+    RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
+    deltas.addInOrder(2, createRow(2, 0, 800), new int[0], 0, 0, 0);
+    assertThat(deltas.mayHaveChanged(1, 1)).isFalse();
+
+    deltas.addInOrder(3, createRow(3, 1, 800), new int[0], 0, END_NANOS, END_NANOS);
+
+    assertThat(deltas.mayHaveChanged(1, 2)).isTrue();
+    assertThat(deltas.mayHaveChanged(0, 2)).isFalse();
+  }
+
+  /** Returns the row of {@code tick} with every 20th ID from {@code firstId}. */
+  private static DeltaRow createRow(long tick, int firstId, int keyCount) {
+    KeySet keyIds =
+        KeySet.of(IntStream.range(0, keyCount).map(index -> firstId + 20 * index).toArray());
+    return DeltaRow.of(
+        new Delta(0, new Lineage(1, 1, 0), tick - 1, tick, keyIds, Dependencies.NONE, 0));
   }
 
   private static void assertAnswers(
