@@ -10,13 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status the status code, or 0 if the request timed out or its connection failed
  * @param versions the value of {@code Candor-Version}
+ * @param location the value of {@code Location}
  */
-public record Response(int status, @Nullable String versions, boolean isHit, byte[] body) {
+public record Response(
+    int status, @Nullable String versions, boolean isHit, byte[] body, @Nullable String location) {
   public static final Response FAILED = new Response(0, null, false, new byte[0]);
 
   /** A failure before any byte of the request was sent. */
   static final Response UNSENT =
       new Response(0, null, false, "unsent".getBytes(StandardCharsets.US_ASCII));
+
+  public Response(int status, @Nullable String versions, boolean isHit, byte[] body) {
+    this(status, versions, isHit, body, null);
+  }
 
   /** Returns whether a read was answered with a version; a 404 is a served version. */
   public boolean isServed() {

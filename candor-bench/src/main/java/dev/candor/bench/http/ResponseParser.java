@@ -61,6 +61,7 @@ final class ResponseParser {
     }
     int status = Integer.parseUnsignedInt(decodeText(valueOffset, valueOffset + 3));
     String versions = null;
+    String location = null;
     boolean isHit = false;
     boolean isChunked = false;
     int bodyLength = 0;
@@ -75,6 +76,8 @@ final class ResponseParser {
         isHit = decodeText(valueOffset, lineEnd).contains("hit");
       } else if (hasPrefix("connection:", offset, lineEnd)) {
         isLastResponse = decodeText(valueOffset, lineEnd).equalsIgnoreCase("close");
+      } else if (hasPrefix("location:", offset, lineEnd)) {
+        location = decodeText(valueOffset, lineEnd);
       } else {
         isChunked |= hasPrefix("transfer-encoding:", offset, lineEnd);
       }
@@ -83,7 +86,7 @@ final class ResponseParser {
       return null;
     }
     byte[] body = isChunked ? takeChunks(offset + 2) : takeBytes(offset + 2, bodyLength);
-    return body == null ? null : new Response(status, versions, isHit, body);
+    return body == null ? null : new Response(status, versions, isHit, body, location);
   }
 
   private byte @Nullable [] takeBytes(int offset, int length) {

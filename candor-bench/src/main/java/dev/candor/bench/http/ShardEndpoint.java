@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends to a shard's leader, which it finds as the Java client does, but without blocking. */
 final class ShardEndpoint implements Endpoint {
@@ -39,19 +40,32 @@ final class ShardEndpoint implements Endpoint {
         .submit(
             exchange.withHandler(
                 (response, nowNanos) -> {
-                  int status = response.status();
-                  if (status == 307
-                      || status == 0
-                      || (status == 503 && response.getText().contains("no_leader"))) {
-                    selector.skipNode(replica);
-                  } else {
-                    selector.recordAnswer(replica);
-                  }
-                  if ((status == 307 || response.equals(Response.UNSENT)) && remainingRetries > 0) {
-                    sendAttempt(exchange, selector.getPreferredNode(), remainingRetries - 1);
+                  URI retryTarget = selectRetryTarget(replica, response);
+                  if (retryTarget != null && remainingRetries > 0) {
+                    sendAttempt(exchange, retryTarget, remainingRetries - 1);
                   } else {
                     exchange.onResponse(response, nowNanos);
                   }
                 }));
+  }
+
+  /** Records {@code response}, and returns the replica for a repeat of its request, or null. */
+  private @Nullable URI selectRetryTarget(URI replica, Response response) {
+    int status = response.status();
+    if (status == 307 && response.location() != null) {
+      for (URI url : replicas.keySet()) {
+        if (response.location().startsWith(url.resolve("/").toString())) {
+          return url;
+        }
+      }
+    }
+    if (status == 307
+        || status == 0
+        || (status == 503 && response.getText().contains("no_leader"))) {
+      selector.skipNode(replica);
+    } else {
+      selector.recordAnswer(replica);
+    }
+    return status == 307 || response.equals(Response.UNSENT) ? selector.getPreferredNode() : null;
   }
 }

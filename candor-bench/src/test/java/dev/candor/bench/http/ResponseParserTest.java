@@ -7,11 +7,22 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseParserTest {
   private final ResponseParser parser = new ResponseParser();
+
+  @Test
+  void redirectHasItsLocation() {
+    String input = "HTTP/1.1 307 Temporary Redirect\r\nLocation: http://leader:1/key\r\n\r\n";
+    parser.appendBytes(Unpooled.wrappedBuffer(input.getBytes(US_ASCII)));
+
+    assertThat(parser.parseResponse())
+        .extracting(Response::location)
+        .isEqualTo("http://leader:1/key");
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 7, 100, 5_000, 100_000})
