@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  * <p>Two rules keep the leadership from circling among replicas that are equally slow. A follower
  * reaches each level at a third of a leader's delay, so noise around one threshold moves nothing.
  * And a quota may throttle only the replica that has the leader's work, so one that has handed over
- * keeps its level for a backoff that doubles.
+ * keeps its level for a backoff that doubles. Below {@link #STARVED_LEVEL} it is the longest at
+ * once, because steal comes and goes, and a return gains less than two handovers cost.
  */
 public final class StarvationDetector {
   /** How long the thread sleeps before each {@link #recordWakeUp}. */
@@ -91,7 +92,9 @@ public final class StarvationDetector {
       return;
     }
     long sinceBackoffNanos = nowNanos - backoffEndNanos;
-    if (sinceBackoffNanos > MAX_BACKOFF_NANOS) {
+    if (leaderLevel < STARVED_LEVEL) {
+      backoffNanos = MAX_BACKOFF_NANOS;
+    } else if (sinceBackoffNanos > MAX_BACKOFF_NANOS) {
       backoffNanos = MIN_BACKOFF_NANOS;
     } else if (sinceBackoffNanos >= 0) {
       backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);

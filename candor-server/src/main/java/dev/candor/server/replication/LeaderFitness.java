@@ -57,6 +57,10 @@ final class LeaderFitness {
 
   /** Takes the number of regions that reach this replica, or a negative fitness. */
   synchronized void setOwnFitness(int regionCount, boolean isLeader, long nowNanos) {
+    if (isLeader != isRatedAsLeader) {
+      // An earlier advantage may be that of the lost leader, whose last probe has yet to fail.
+      fitterSinceNanos.clear();
+    }
     isRatedAsLeader = isLeader;
     ownFitnessAsFollower = computeFitness(regionCount, false, nowNanos);
     setFitness(ownIndex, computeFitness(regionCount, isLeader, nowNanos), nowNanos);

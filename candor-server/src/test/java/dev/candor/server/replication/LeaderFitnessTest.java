@@ -96,6 +96,32 @@ class LeaderFitnessTest {
   }
 
   @Test
+  void newLeaderDoesNotYieldToAnAdvantageFromBeforeItsElection() {
+    fitness.setOwnFitness(1, false, 0);
+    fitness.setFitness(1, fitness.getOwnFitness() + 1, 0);
+    fitness.setOwnFitness(1, true, 10 * SECOND);
+
+    assertThat(fitness.hasFitterFollower(List.of(1), 11 * SECOND)).isFalse();
+    assertThat(fitness.hasFitterFollower(List.of(1), 12 * SECOND)).isTrue();
+  }
+
+  @Test
+  void preferredReplicaThatYieldedForShortDelaysReturnsAfterTenMinutes() {
+    LeaderFitness preferred = measureWakeUps(0, 15, true);
+    LeaderFitness successor = measureWakeUps(1, 10, true);
+    preferred.recordHandover(20 * SECOND);
+    long nowNanos = 20 * SECOND;
+    do {
+      nowNanos += StarvationDetector.SLEEP_NANOS;
+      preferred.recordWakeUp(nowNanos);
+      preferred.setOwnFitness(1, false, nowNanos);
+      successor.setFitness(0, preferred.getOwnFitness(), nowNanos);
+    } while (!successor.isFitForPreference(0) && nowNanos < 1_000 * SECOND);
+
+    assertThat(nowNanos).isEqualTo(620 * SECOND);
+  }
+
+  @Test
   void leaderOnACrowdedMachineHandsOverOnceToTheQuietest() {
     List<Handover> handovers = listHandovers(false, stallFor(20, 10, 0));
 
