@@ -11,7 +11,7 @@ public enum FillReason {
   EVICTED,
   /** Set by the origin: an owner that crashed or is unreachable was sent this version. */
   OWNER_CHANGED,
-  /** An earlier request got no answer: its log was lost with the leader. */
+  /** A first read got no answer: its log was lost with the leader. */
   RETRY;
 
   public boolean isRepeat() {

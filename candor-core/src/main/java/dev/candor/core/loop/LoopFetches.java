@@ -80,6 +80,11 @@ final class LoopFetches {
     long getExpiryNanos() {
       return startNanos + Stamps.LEASE_NANOS;
     }
+
+    boolean isExpired(long nowNanos) {
+      return nowNanos >= getExpiryNanos()
+          || (input.read.isSnapshot() && FetchRequest.isBeyondHistory(input.stream, input.tick));
+    }
   }
 
   private final ReadLoops loops;
@@ -250,7 +255,7 @@ final class LoopFetches {
     }
     StoredVersion cached =
         fetch.earlierAnswer != null && !fetch.isEnded ? findCached(fetch.input) : null;
-    if (cached != null || !isAwaited || nowNanos >= fetch.getExpiryNanos()) {
+    if (cached != null || !isAwaited || fetch.isExpired(nowNanos)) {
       endFetch(fetch, Outcome.ENDED, cached, nowNanos);
     } else if (!fetch.isOnControl && nowNanos >= fetch.retryNanos) {
       retryFetch(fetch, Objects.requireNonNull(fetch.holder), nowNanos);

@@ -288,9 +288,10 @@ final class FlightRouter {
     if (context.logs().getEvictedKeys().contains(slot.shard, flight.fetchRequest.key())) {
       return FillReason.EVICTED;
     }
-    if (flight.isRequested() && flight.requestLogId != link.getLogId()) {
-      return FillReason.RETRY;
+    if (!held.isEmpty()) {
+      return FillReason.INVALIDATED;
     }
-    return held.isEmpty() ? FillReason.FIRST_READ : FillReason.INVALIDATED;
+    boolean isRetry = flight.isRequested() && flight.requestLogId != link.getLogId();
+    return isRetry ? FillReason.RETRY : FillReason.FIRST_READ;
   }
 }

@@ -192,6 +192,10 @@ final class Flights {
       if (nowNanos >= flight.fetchRequest.deadlineNanos()) {
         router.onTimeout(flight);
         endFlight(flight, FillStatus.OK, null, nowNanos);
+      } else if (flight.fetchRequest.isExact()
+          && FetchRequest.isBeyondHistory(slot.stream, flight.fetchRequest.tick())) {
+        // Its repeated requests would also hold back the key's flights of later ticks.
+        endFlight(flight, FillStatus.OK, null, nowNanos);
       } else if (isRerouted || isTargetBypassed) {
         routeFlight(flight, nowNanos);
       } else if (nowNanos >= flight.retryNanos) {

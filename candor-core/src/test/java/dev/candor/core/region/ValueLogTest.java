@@ -257,6 +257,32 @@ class ValueLogTest {
   }
 
   @Test
+  void outdatedSnapshotGetsTheLatestVersion() {
+    long oldTick = region.getSeal().tick();
+    region.runMillis(2_500);
+    List<Object> read = region.startExactRead(owner, KEY, oldTick);
+    region.runMillis(20);
+
+    assertThat(read).containsExactly(region.getVersion(KEY));
+  }
+
+  @Test
+  void revalidationKeepsItsReasonAcrossLeaders() {
+    region.assertReads(owner, KEY, 10);
+    region.invalidateKey(KEY);
+    region.service.setPaused(true);
+    List<Object> read = region.startRead(owner, KEY);
+    region.runMillis(50);
+    region.changeLeader();
+    region.runMillis(10);
+    region.service.setPaused(false);
+    region.runMillis(100);
+
+    assertThat(read).containsExactly(region.getVersion(KEY));
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "NOT_MODIFIED INVALIDATED");
+  }
+
+  @Test
   void largestValueArrivesDespiteLoss() {
     SplittableRandom random = new SplittableRandom(1);
     region.isLost = matchType(LogMessage.Segment.class).and(_ -> random.nextInt(20) == 0);

@@ -144,6 +144,11 @@ public final class SimulatedShard {
     terms.removeIf(term -> term.host.equals(host));
   }
 
+  /** Elects the replica after {@code leader}, as at the end of a planned handover. */
+  void transferLeadership(Host leader) {
+    beginTerm(hosts.get((hosts.indexOf(leader) + 1) % hosts.size()));
+  }
+
   void startReplicas() {
     hosts.forEach(this::startReplica);
     if (hosts.size() > 1) {

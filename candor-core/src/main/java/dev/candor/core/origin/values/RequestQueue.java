@@ -96,8 +96,7 @@ final class RequestQueue {
       long fromTick = selectFromTick(queued.query, oldestTick);
       queueingNanos = nowNanos - queued.arrivalNanos;
       // An answer that waits in the log for longer than a lease is fresh for no read.
-      if (fromTick >= oldestTick
-          && queueingNanos < Stamps.LEASE_NANOS
+      if (queueingNanos < Stamps.LEASE_NANOS
           && queued.subject.reporter.sender.getSpareBytes(Stamps.LEASE_NANOS) > 0) {
         batch.add(queued);
         lookups.add(new ShardReader.Lookup(queued.query.key(), fromTick));
@@ -112,11 +111,12 @@ final class RequestQueue {
   /**
    * A request for a key that the region has not followed also gets the versions since its tick. The
    * snapshots that arrive during this round trip need them, and would otherwise take a second one.
+   * A request below {@code oldestTick} gets the latest version, which its next attempt needs.
    */
   private static long selectFromTick(FillQuery query, long oldestTick) {
-    return query.isExact()
-            || (query.tick() >= oldestTick
-                && query.heldVersions().stream().allMatch(held -> held.tick() < oldestTick))
+    return query.tick() >= oldestTick
+            && (query.isExact()
+                || query.heldVersions().stream().allMatch(held -> held.tick() < oldestTick))
         ? query.tick()
         : ShardReader.Lookup.LATEST;
   }
