@@ -16,7 +16,7 @@ and ingests one table. RocksDB's own memtable and write-ahead log stay empty. Th
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
-| Where the bytes live | One copy, outside the heap | Keeping the commit's array, as the prototype did. Snapshots pin 3 s of commits, over 100 MB in a storm, and an origin may have a heap of 128 MiB. |
+| Where the bytes live | One copy, outside the heap, and since 0.10.0 [the index too](bugs/bulk-load-exhausts-a-small-heap.md) | Keeping the commit's array, as the prototype did. Snapshots pin 3 s of commits, over 100 MB in a storm, and an origin may have a heap of 128 MiB. |
 | Versions of a key | A slot for each key, and a chain of its versions | The prototype's bucket chains of all versions: a key that shares a bucket with the metadata record walks thousands of entries. |
 | Scans | Each table is sorted when a scan reaches it, and extended later | The prototype copied every entry into a `TreeMap` for each step of loading the key index. A skip list would return to the commit path. |
 | A single copy's log | Segments of checksummed records (`WriteAheadLog`) | RocksDB's log, with each commit as one value of a column family: it copies and flushes every byte twice. Ratis with one member costs its threads on every commit. Neither was built. |

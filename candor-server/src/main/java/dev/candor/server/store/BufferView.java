@@ -1,6 +1,7 @@
 package dev.candor.server.store;
 
 import dev.candor.core.origin.StoreView;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ record BufferView(WriteBuffer buffer, int endEntry, StoreView base) implements S
     private final int lastTableIndex;
     private final BiPredicate<byte[], byte[]> visitor;
     private int tableIndex;
-    private int[] firstEntries = {};
+    private IntBuffer firstEntries = IntBuffer.allocate(0);
     private int nextIndex;
     private boolean isStopped;
 
@@ -67,12 +68,12 @@ record BufferView(WriteBuffer buffer, int endEntry, StoreView base) implements S
 
     private void advance() {
       key = null;
-      while (key == null && (nextIndex < firstEntries.length || tableIndex < lastTableIndex)) {
-        if (nextIndex == firstEntries.length) {
+      while (key == null && (nextIndex < firstEntries.capacity() || tableIndex < lastTableIndex)) {
+        if (nextIndex == firstEntries.capacity()) {
           firstEntries = buffer.getSortedKeys().sortTable(++tableIndex);
           nextIndex = buffer.getSortedKeys().findLowerBound(firstEntries, 0, fromKey);
         } else {
-          entry = buffer.findVersion(firstEntries[nextIndex++], endEntry);
+          entry = buffer.findVersion(firstEntries.get(nextIndex++), endEntry);
           key = entry == WriteBuffer.NO_ENTRY ? null : buffer.copyKey(entry);
         }
       }

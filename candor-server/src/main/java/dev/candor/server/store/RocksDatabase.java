@@ -3,6 +3,7 @@ package dev.candor.server.store;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.IntBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -229,9 +230,9 @@ final class RocksDatabase implements AutoCloseable {
         SstFileWriter writer = new SstFileWriter(environment, options)) {
       writer.open(table.toString());
       for (int tableIndex = 0; tableIndex < SortedKeys.TABLE_COUNT; tableIndex++) {
-        int[] firstEntries = buffer.getSortedKeys().sortTable(tableIndex);
-        for (int start = 0; start < firstEntries.length; start += WriteBuffer.PREFETCH_COUNT) {
-          int end = Math.min(firstEntries.length, start + WriteBuffer.PREFETCH_COUNT);
+        IntBuffer firstEntries = buffer.getSortedKeys().sortFrozenTable(tableIndex);
+        for (int start = 0; start < firstEntries.capacity(); start += WriteBuffer.PREFETCH_COUNT) {
+          int end = Math.min(firstEntries.capacity(), start + WriteBuffer.PREFETCH_COUNT);
           for (int entry : buffer.prefetchNewest(firstEntries, start, end)) {
             writeEntry(buffer, entry, writer);
           }

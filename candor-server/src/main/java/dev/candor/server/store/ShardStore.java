@@ -11,9 +11,8 @@ import org.jspecify.annotations.Nullable;
 public interface ShardStore extends AutoCloseable {
   int NO_LEADER = -1;
 
-  /** The heap for the key index. A small heap needs its space for the write buffers' indexes. */
-  long MAX_KEY_INDEX_BYTES =
-      Runtime.getRuntime().maxMemory() / (Runtime.getRuntime().maxMemory() < 512L << 20 ? 16 : 4);
+  /** The heap for the key index, on a leader or a follower. */
+  long MAX_KEY_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   /** Receives the changes of leadership, in order, on any thread. */
   interface Listener {

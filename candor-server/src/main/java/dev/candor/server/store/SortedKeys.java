@@ -1,5 +1,6 @@
 package dev.candor.server.store;
 
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
@@ -20,7 +21,7 @@ final class SortedKeys {
   /** Its monitor guards {@code sortedEntries}, and that of its owner guards {@code newEntries}. */
   private static final class Table {
     IntArrayList newEntries = new IntArrayList();
-    int[] sortedEntries = {};
+    IntBuffer sortedEntries = IntBuffer.allocate(0);
   }
 
   private final WriteBuffer buffer;
@@ -38,30 +39,44 @@ final class SortedKeys {
     return key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]);
   }
 
-  /** Returns the first entries of all visible keys in a table. The array is never changed. */
-  int[] sortTable(int tableIndex) {
+  /** Returns the first entries of all visible keys in a table. They are never changed. */
+  IntBuffer sortTable(int tableIndex) {
     Table table = tables[tableIndex];
     synchronized (table) {
       int[] added = takeNewEntries(table);
-      int[] sorted = table.sortedEntries;
-      if (added.length > sorted.length / INSERTION_COST) {
-        int[] all = Arrays.copyOf(sorted, sorted.length + added.length);
-        System.arraycopy(added, 0, all, sorted.length, added.length);
-        table.sortedEntries = sortEntries(all);
+      IntBuffer sorted = table.sortedEntries;
+      if (added.length > sorted.capacity() / INSERTION_COST) {
+        int[] all = Arrays.copyOf(added, added.length + sorted.capacity());
+        sorted.get(0, all, added.length, sorted.capacity());
+        table.sortedEntries = IntBuffer.wrap(sortEntries(all));
       } else if (added.length > 0) {
-        table.sortedEntries = insertEntries(sorted, sortEntries(added));
+        table.sortedEntries = IntBuffer.wrap(insertEntries(sorted, sortEntries(added)));
+      }
+      return table.sortedEntries;
+    }
+  }
+
+  /** Like {@link #sortTable}, for a frozen buffer, whose order is final and leaves the heap. */
+  IntBuffer sortFrozenTable(int tableIndex) {
+    Table table = tables[tableIndex];
+    synchronized (table) {
+      IntBuffer sorted = sortTable(tableIndex);
+      int count = sorted.capacity();
+      if (count > 0 && !sorted.isDirect()) {
+        table.sortedEntries =
+            buffer.allocateIndex(count * Integer.BYTES).asIntBuffer().put(0, sorted, 0, count);
       }
       return table.sortedEntries;
     }
   }
 
   /** Returns the first index from {@code startIndex} whose key is at least {@code key}. */
-  int findLowerBound(int[] entries, int startIndex, byte[] key) {
+  int findLowerBound(IntBuffer entries, int startIndex, byte[] key) {
     int low = startIndex;
-    int high = entries.length;
+    int high = entries.capacity();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(buffer.copyKey(entries[middle]), key) < 0) {
+      if (Arrays.compareUnsigned(buffer.copyKey(entries.get(middle)), key) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -82,16 +97,16 @@ final class SortedKeys {
     return entries;
   }
 
-  private int[] insertEntries(int[] sorted, int[] added) {
-    int[] merged = new int[sorted.length + added.length];
+  private int[] insertEntries(IntBuffer sorted, int[] added) {
+    int[] merged = new int[sorted.capacity() + added.length];
     int start = 0;
     for (int index = 0; index < added.length; index++) {
       int end = findLowerBound(sorted, start, buffer.copyKey(added[index]));
-      System.arraycopy(sorted, start, merged, start + index, end - start);
+      sorted.get(start, merged, start + index, end - start);
       merged[end + index] = added[index];
       start = end;
     }
-    System.arraycopy(sorted, start, merged, start + added.length, sorted.length - start);
+    sorted.get(start, merged, start + added.length, sorted.capacity() - start);
     return merged;
   }
 

@@ -7,13 +7,16 @@ import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commits since the last flush: their encoded mutations outside the heap, and a multi-version
- * hash index over them (journal/write-buffer.md).
+ * The commits since the last flush: their encoded mutations, and a multi-version hash index over
+ * them (journal/write-buffer.md). Both are outside the heap, because snapshots keep the buffers of
+ * the last 3 s reachable, however many keys those have.
  *
  * <p>Each mutation is an <em>entry</em>, numbered in commit order, so a snapshot is an entry count.
  * A key's <em>first entry</em> stands for the key: a hash slot points to it, it points to the key's
@@ -26,8 +29,8 @@ final class WriteBuffer implements AutoCloseable {
   static final int NO_ENTRY = -1;
 
   /**
-   * What an entry counts for in {@link #getByteCount}. Its index takes about 48 B of the heap, so
-   * it counts for more if that is under 1 GiB.
+   * What an entry counts for in {@link #getByteCount}. Its index takes about 48 B. Sorting it takes
+   * up to 32 B of the heap, so it counts for more if that is under 1 GiB.
    */
   private static final long ENTRY_BYTES =
       Math.max(48, (48L << 30) / Runtime.getRuntime().maxMemory());
@@ -41,27 +44,33 @@ final class WriteBuffer implements AutoCloseable {
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
   private static final int DELETED = -1;
 
-  // The fields of an entry. The offsets are within the chunk, and a delete has no value length.
+  // The byte offsets of an entry's fields. Those of a key and a value are within the chunk, and a
+  // delete has no value length.
   private static final int CHUNK_INDEX = 0;
-  private static final int KEY_OFFSET = 1;
-  private static final int KEY_LENGTH = 2;
-  private static final int VALUE_OFFSET = 3;
-  private static final int VALUE_LENGTH = 4;
-  private static final int PREVIOUS = 5;
-  private static final int NEWEST = 6;
-  private static final int FIELD_COUNT = 7;
+  private static final int KEY_OFFSET = 4;
+  private static final int KEY_LENGTH = 8;
+  private static final int VALUE_OFFSET = 12;
+  private static final int VALUE_LENGTH = 16;
+  private static final int PREVIOUS = 20;
+  private static final int NEWEST = 24;
+  private static final int FIELDS_BYTES = 28;
 
-  private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
-  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final VarHandle INTS =
+      MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONGS =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final Hasher64 hasher = Hashing.komihash5_0(ThreadLocalRandom.current().nextLong());
   private final Arena arena = Arena.ofShared();
   private final SortedKeys sortedKeys = new SortedKeys(this);
   private volatile ByteBuffer[] chunks = {};
-  private volatile int[][] pages = {};
+  private volatile ByteBuffer[] pages = {};
 
-  /** Linear probing. A slot is a key's hash and its first entry plus 1, or 0 if it is free. */
-  private volatile long[] slots;
+  /**
+   * Linear probing. A slot is a long: a key's hash and its first entry plus 1, or 0 if it is free.
+   * A replaced table stays allocated until {@link #close}, since a reader may be using it.
+   */
+  private volatile ByteBuffer slots;
 
   private volatile int visibleCount;
   private volatile long byteCount;
@@ -75,7 +84,7 @@ final class WriteBuffer implements AutoCloseable {
 
   /** The index grows beyond {@code expectedKeyCount}, which delays one commit by a rehash. */
   WriteBuffer(int expectedKeyCount) {
-    slots = new long[4 * Integer.highestOneBit(Math.max(expectedKeyCount, 256))];
+    slots = allocateIndex(4 * Long.BYTES * Integer.highestOneBit(Math.max(expectedKeyCount, 256)));
   }
 
   /** Copies encoded mutations from heap buffers, and then makes all of them visible at once. */
@@ -111,10 +120,10 @@ final class WriteBuffer implements AutoCloseable {
 
   /** Returns the first entry of {@code key}, or {@link #NO_ENTRY}. */
   int findFirstEntry(byte[] key) {
-    long[] table = slots;
+    ByteBuffer table = slots;
     int hash = (int) hasher.hashBytesToLong(key);
     for (int index = hash; ; index++) {
-      long slot = (long) LONGS.getAcquire(table, index & (table.length - 1));
+      long slot = (long) LONGS.getAcquire(table, getSlotOffset(table, index));
       if (slot == 0 || isSlotOf(slot, hash, key, 0, key.length)) {
         return (int) slot - 1;
       }
@@ -138,10 +147,10 @@ final class WriteBuffer implements AutoCloseable {
    * and loads their first bytes into the processor's cache. Each loop's loads are independent, so
    * they overlap.
    */
-  int[] prefetchNewest(int[] firstEntries, int start, int end) {
+  int[] prefetchNewest(IntBuffer firstEntries, int start, int end) {
     int[] entries = new int[end - start];
     for (int index = 0; index < entries.length; index++) {
-      entries[index] = getField(firstEntries[start + index], NEWEST);
+      entries[index] = getField(firstEntries.get(start + index), NEWEST);
     }
     long sum = 0;
     for (int entry : entries) {
@@ -198,6 +207,13 @@ final class WriteBuffer implements AutoCloseable {
     return prefix << 3 | length;
   }
 
+  /**
+   * Returns {@code byteCount} zeros in the native byte order, which are valid until {@link #close}.
+   */
+  ByteBuffer allocateIndex(int byteCount) {
+    return arena.allocate(byteCount, Long.BYTES).asByteBuffer().order(ByteOrder.nativeOrder());
+  }
+
   /** Frees the memory outside the heap. A later read of it throws. */
   @Override
   public synchronized void close() {
@@ -215,10 +231,10 @@ final class WriteBuffer implements AutoCloseable {
       for (; count < PREFETCH_COUNT && reader.getRemainingBytes() > 0; count++) {
         hashes[count] = parseEntry(entryCount + count, reader, bytes, offsetShift);
       }
-      long[] table = slots;
+      ByteBuffer table = slots;
       long sum = 0;
       for (int index = 0; index < count; index++) {
-        sum += table[hashes[index] & (table.length - 1)];
+        sum += table.getLong(getSlotOffset(table, hashes[index]));
       }
       prefetchedSum = sum;
       for (int index = 0; index < count; index++, entryCount++) {
@@ -230,19 +246,19 @@ final class WriteBuffer implements AutoCloseable {
   /** Sets the fields of {@code entry} from the next mutation, and returns the hash of its key. */
   private int parseEntry(int entry, WireReader reader, byte[] bytes, int offsetShift) {
     if (entry >> PAGE_BITS == pages.length) {
-      pages = appendElement(pages, new int[FIELD_COUNT << PAGE_BITS]);
+      pages = appendElement(pages, allocateIndex(FIELDS_BYTES << PAGE_BITS));
     }
     boolean isPut = reader.readBoolean();
     int keyLength = reader.readVarInt(bytes.length);
     int keyStart = reader.advance(keyLength);
     int valueLength = isPut ? reader.readVarInt(bytes.length) : 0;
-    int[] page = getPage(entry);
+    ByteBuffer page = getPage(entry);
     int base = getBase(entry);
-    page[base + CHUNK_INDEX] = chunks.length - 1;
-    page[base + KEY_OFFSET] = keyStart + offsetShift;
-    page[base + KEY_LENGTH] = keyLength;
-    page[base + VALUE_OFFSET] = reader.advance(valueLength) + offsetShift;
-    page[base + VALUE_LENGTH] = isPut ? valueLength : DELETED;
+    page.putInt(base + CHUNK_INDEX, chunks.length - 1);
+    page.putInt(base + KEY_OFFSET, keyStart + offsetShift);
+    page.putInt(base + KEY_LENGTH, keyLength);
+    page.putInt(base + VALUE_OFFSET, reader.advance(valueLength) + offsetShift);
+    page.putInt(base + VALUE_LENGTH, isPut ? valueLength : DELETED);
     return (int) hasher.hashBytesToLong(bytes, keyStart, keyLength);
   }
 
@@ -262,24 +278,25 @@ final class WriteBuffer implements AutoCloseable {
   }
 
   private void linkEntry(int entry, int hash, byte[] bytes, int keyStart) {
-    long[] table = slots;
-    int mask = table.length - 1;
+    ByteBuffer table = slots;
     int keyLength = getField(entry, KEY_LENGTH);
-    int index = hash & mask;
-    while (table[index] != 0 && !isSlotOf(table[index], hash, bytes, keyStart, keyLength)) {
-      index = (index + 1) & mask;
+    int index = hash;
+    long slot = table.getLong(getSlotOffset(table, index));
+    while (slot != 0 && !isSlotOf(slot, hash, bytes, keyStart, keyLength)) {
+      slot = table.getLong(getSlotOffset(table, ++index));
     }
-    int[] page = getPage(entry);
-    if (table[index] != 0) {
-      int firstEntry = (int) table[index] - 1;
-      page[getBase(entry) + PREVIOUS] = getField(firstEntry, NEWEST);
+    ByteBuffer page = getPage(entry);
+    if (slot != 0) {
+      int firstEntry = (int) slot - 1;
+      page.putInt(getBase(entry) + PREVIOUS, getField(firstEntry, NEWEST));
       INTS.setRelease(getPage(firstEntry), getBase(firstEntry) + NEWEST, entry);
       return;
     }
-    page[getBase(entry) + PREVIOUS] = NO_ENTRY;
-    page[getBase(entry) + NEWEST] = entry;
-    LONGS.setRelease(table, index, (long) hash << Integer.SIZE | (entry + 1L));
-    if (++keyCount > table.length / 8 * 5) {
+    page.putInt(getBase(entry) + PREVIOUS, NO_ENTRY);
+    page.putInt(getBase(entry) + NEWEST, entry);
+    LONGS.setRelease(
+        table, getSlotOffset(table, index), (long) hash << Integer.SIZE | (entry + 1L));
+    if (++keyCount > table.capacity() / Long.BYTES / 8 * 5) {
       slots = doubleTable(table);
     }
   }
@@ -310,27 +327,32 @@ final class WriteBuffer implements AutoCloseable {
   }
 
   private int getField(int entry, int field) {
-    return getPage(entry)[getBase(entry) + field];
+    return getPage(entry).getInt(getBase(entry) + field);
   }
 
-  private int[] getPage(int entry) {
+  private ByteBuffer getPage(int entry) {
     return pages[entry >> PAGE_BITS];
   }
 
   private static int getBase(int entry) {
-    return (entry & PAGE_MASK) * FIELD_COUNT;
+    return (entry & PAGE_MASK) * FIELDS_BYTES;
   }
 
-  private static long[] doubleTable(long[] table) {
-    long[] doubled = new long[2 * table.length];
-    int mask = doubled.length - 1;
-    for (long slot : table) {
+  /** Returns the byte offset of slot {@code index}, modulo the slot count of {@code table}. */
+  private static int getSlotOffset(ByteBuffer table, int index) {
+    return (index * Long.BYTES) & (table.capacity() - 1);
+  }
+
+  private ByteBuffer doubleTable(ByteBuffer table) {
+    ByteBuffer doubled = allocateIndex(2 * table.capacity());
+    for (int offset = 0; offset < table.capacity(); offset += Long.BYTES) {
+      long slot = table.getLong(offset);
       if (slot != 0) {
-        int index = (int) (slot >>> Integer.SIZE) & mask;
-        while (doubled[index] != 0) {
-          index = (index + 1) & mask;
+        int index = (int) (slot >>> Integer.SIZE);
+        while (doubled.getLong(getSlotOffset(doubled, index)) != 0) {
+          index++;
         }
-        doubled[index] = slot;
+        doubled.putLong(getSlotOffset(doubled, index), slot);
       }
     }
     return doubled;

@@ -9,6 +9,9 @@ import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
+import java.lang.management.MemoryType;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -107,6 +110,27 @@ class WriteBufferTest {
   }
 
   @Test
+  void snapshotsKeepNoHeapForTheKeysOfFlushedBuffers() {
+    int flushCount = 5;
+    int keyCount = 200_000;
+    List<StoreSnapshot> snapshots = new ArrayList<>();
+    long initialBytes = measureLiveHeapBytes();
+    for (int flushIndex = 0; flushIndex < flushCount; flushIndex++) {
+      writeNumbers(flushIndex * keyCount, keyCount);
+      snapshots.add(store.openSnapshot());
+      store.flush();
+    }
+
+    assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(3L * flushCount * keyCount);
+    for (int flushIndex = 0; flushIndex < flushCount; flushIndex++) {
+      int endNumber = (flushIndex + 1) * keyCount;
+      byte[] fromKey = encodeNumber(endNumber - 3);
+      assertThat(listRows(snapshots.get(flushIndex), fromKey, encodeNumber(endNumber + 3), 6))
+          .hasSize(3);
+    }
+  }
+
+  @Test
   void backlogBeginsBeforeWritesMustFlush() {
     Mutations mutations = new Mutations();
     mutations.put(encodeNumber(0), new byte[MEBIBYTE]);
@@ -131,6 +155,23 @@ class WriteBufferTest {
     assertThat(schedule.isDue(0)).isTrue();
     schedule.beginInterval();
     assertThat(schedule.isDue(FlushSchedule.STORM_GAP_NANOS)).isFalse();
+  }
+
+  private void writeNumbers(int firstNumber, int count) {
+    Mutations mutations = new Mutations();
+    for (int number = firstNumber; number < firstNumber + count; number++) {
+      mutations.put(encodeNumber(number), new byte[0]);
+    }
+    store.write(mutations.getEncoded());
+  }
+
+  private static long measureLiveHeapBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
   }
 
   private static void assertSameReads(StoreView actual, StoreView model, SplittableRandom random) {
