@@ -125,6 +125,11 @@ The fleet has 45 origin hosts on three sites, a collector, and one host of four 
 
 An origin took 0.39 to 0.40 cores, and an edge 0.33: four edges hold all 64 shards. The step with eight full regions was not started.
 
+### After the fixes to handovers
+
+Since then, a snapshot whose tick has left the new leader's history restarts, leaders hand over less often for CPU time, and fitness is current after an election.
+Each cause was reproduced on one machine. **Are those the causes of the timeouts and of the slow failover on separate machines, and which hosts set the tail of the excess?** The fleet is the same.
+
 ## Twelve edges on one machine, beside 0.6.0
 
 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
