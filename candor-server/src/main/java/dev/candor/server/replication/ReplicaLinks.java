@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -413,6 +414,12 @@ final class ReplicaLinks implements AutoCloseable {
 
   private void closeSocket(Socket socket) {
     sockets.remove(socket);
+    try {
+      // Closing a TLS socket waits for the peer's answer, for as long as a read would.
+      socket.setSoTimeout(1);
+    } catch (SocketException _) {
+      // It is already closed.
+    }
     IOUtils.cleanup(LOGGER, socket);
   }
 }

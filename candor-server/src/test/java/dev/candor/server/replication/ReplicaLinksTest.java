@@ -29,6 +29,7 @@ class ReplicaLinksTest {
 
   private final int port = TestPorts.reservePort();
   private final AtomicInteger handledCallCount = new AtomicInteger();
+  private final Object handlerLock = new Object();
   @TempDir Path directory;
   private TestAuthority authority;
   private ReplicaLinks receiver;
@@ -40,7 +41,9 @@ class ReplicaLinksTest {
     receiver = createLinks(0, 0, credentials);
     receiver.listen(
         (_, payload, _) -> {
-          handledCallCount.incrementAndGet();
+          synchronized (handlerLock) {
+            handledCallCount.incrementAndGet();
+          }
           return payload;
         });
   }
@@ -99,6 +102,22 @@ class ReplicaLinksTest {
             .untilAsserted(
                 () -> assertThatIOException().isThrownBy(() -> caller.call(0, request, TIMEOUT)));
         assertThatIOException().isThrownBy(() -> caller.call(0, request, TIMEOUT));
+      }
+    }
+  }
+
+  @Test
+  void callToASilentPeerWaitsForOnlyOneTimeout() throws IOException {
+    Duration timeout = Duration.ofSeconds(2);
+    var request = new ReplicaLinks.Frame(0, PAYLOAD);
+    try (ReplicaLinks caller =
+        createLinks(0, 1, authority.issueCredentials("caller", Role.ORIGIN))) {
+      assertThat(caller.call(0, request, TIMEOUT)).isEqualTo(PAYLOAD);
+      synchronized (handlerLock) {
+        long startNanos = System.nanoTime();
+        assertThatIOException().isThrownBy(() -> caller.call(0, request, timeout));
+
+        assertThat(System.nanoTime() - startNanos).isLessThan(2 * timeout.toNanos());
       }
     }
   }
