@@ -257,6 +257,23 @@ class ValueLogTest {
   }
 
   @Test
+  void pausedLeaderRepeatsLostSegmentsWithoutAReport() {
+    region.isLost = matchType(Report.class).or(matchType(LogMessage.Segment.class));
+    List<Object> read = region.startRead(owner, KEY);
+    region.runMillis(100);
+    assertThat(read).isEmpty();
+    assertThat(region.service.isDelivered()).isFalse();
+
+    region.isLost = matchType(Report.class);
+    region.service.setPaused(true);
+    region.runMillis(10);
+
+    assertThat(region.service.isDelivered()).isTrue();
+    assertThat(read).containsExactly(region.getVersion(KEY));
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ");
+  }
+
+  @Test
   void outdatedSnapshotGetsTheLatestVersion() {
     long oldTick = region.getSeal().tick();
     region.runMillis(2_500);

@@ -55,7 +55,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** Above the longest round trip. */
+  /** Limits the wait for a region whose log is behind its rate or window. */
   private static final long FILL_DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final NodeContext context;
@@ -274,7 +274,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     hasSettingsConflict = hasConflict;
   }
 
-  /** Lets the values in transit arrive, and then hands over between writes. Blocks. */
+  /** Repeats the values in transit, and then hands over between writes. Blocks. */
   void handOverLeadership() {
     runWhenDrained(store::transferLeadership);
   }

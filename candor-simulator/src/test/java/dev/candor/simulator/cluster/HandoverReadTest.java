@@ -68,7 +68,7 @@ class HandoverReadTest {
     Host leader = shard.selectLeader().orElseThrow();
     FillService fills = shard.getNode(leader).getFillService();
     leader.executeTask(_ -> fills.setPaused(true));
-    scheduler.runFor(FILL_DRAIN_NANOS);
+    var _ = scheduler.runUntil(fills::isDelivered, FILL_DRAIN_NANOS);
     shard.transferLeadership(leader);
     scheduler.runFor(100 * MILLISECOND);
     leader.executeTask(_ -> fills.setPaused(false));

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
  *
  * <p>A parity segment follows each group of segments, so a single loss costs no round trip. A
  * segment is retransmitted only once a report echoes a later message without it, so nothing is
- * repeated to a receiver that is paused or cut off, or into a queue that still holds it.
+ * repeated to a receiver that is paused or cut off, or into a queue that still holds it. The
+ * exception is {@link #repeatUnacknowledged}.
  */
 public final class LogSender {
   /** Segments beyond the receiver's cursor that may be sent. Their bitmap fits a datagram. */
@@ -64,6 +65,7 @@ public final class LogSender {
 
   private long appendedTick;
   private long end;
+  private long repeatedEnd;
   private long cursor;
   private long sentCount;
   private long queuedBytes;
@@ -141,11 +143,38 @@ public final class LogSender {
     for (Pending pending : unacknowledged) {
       if (pending.sentNanos < receipt.echoNanos() - GROUP_NANOS - FLUSH_DELAY_NANOS
           && !receipt.receivedOffsets().get((int) (pending.segment.index() - receipt.cursor()))) {
-        pending.sentNanos = Long.MAX_VALUE;
-        lost.add(pending);
-        queuedBytes += pending.segment.payload().length;
+        requeueSegment(pending);
       }
     }
+  }
+
+  /**
+   * Once all segments have been sent, queues the unacknowledged ones a second time. A log that is
+   * about to end then survives a loss without waiting a round trip for its report.
+   */
+  public void repeatUnacknowledged() {
+    if (unsent.isEmpty() && repeatedEnd < end) {
+      if (!group.isEmpty()) {
+        sendParity();
+      }
+      for (Pending pending : unacknowledged) {
+        if (pending.segment.index() >= repeatedEnd && pending.sentNanos != Long.MAX_VALUE) {
+          requeueSegment(pending);
+        }
+      }
+      repeatedEnd = end;
+    }
+  }
+
+  /** Returns whether each segment has been acknowledged, or sent twice. */
+  public boolean isDelivered() {
+    return cursor >= end || (repeatedEnd == end && lost.isEmpty());
+  }
+
+  private void requeueSegment(Pending pending) {
+    pending.sentNanos = Long.MAX_VALUE;
+    lost.add(pending);
+    queuedBytes += pending.segment.payload().length;
   }
 
   /** Sends what the rate allows, and returns the time of the next call. */

@@ -71,7 +71,7 @@ public final class FillService implements StateMachine {
     this.isPaused = isPaused;
   }
 
-  /** Returns whether every region has acknowledged all that was read or pushed for it. */
+  /** Returns whether all that was read or pushed for each region is acknowledged, or sent twice. */
   public boolean isDelivered() {
     return unpushedTicks.isEmpty() && slots.values().stream().allMatch(RegionSlot::isDelivered);
   }

@@ -165,12 +165,14 @@ final class RegionSlot {
     while (!delayedPushes.isEmpty() && nowNanos >= delayedPushes.getFirst().expiryNanos) {
       countSkippedPushes(takePushBatch().fills.size());
     }
+    Reporter owner = getOwner();
     if (!isPaused) {
-      Reporter owner = getOwner();
       if (owner != null && owner.isResponsive(nowNanos)) {
         appendPushes(owner, nowNanos);
       }
       requests.startRead(nowNanos);
+    } else if (owner != null) {
+      owner.sender.repeatUnacknowledged();
     }
     return sendSegments(nowNanos);
   }
@@ -190,8 +192,7 @@ final class RegionSlot {
 
   boolean isDelivered() {
     Reporter owner = getOwner();
-    return !isReading()
-        && (owner == null || owner.sender.getCursor() >= owner.sender.getState().end());
+    return !isReading() && (owner == null || owner.sender.isDelivered());
   }
 
   private void checkReporters(long nowNanos) {
