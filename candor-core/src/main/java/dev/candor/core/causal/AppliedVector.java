@@ -8,6 +8,10 @@ import java.util.Arrays;
  * <p>That bound never falls, so neither does the vector, and a dependency that it covers once need
  * not be stored. The others are queued in one array for all shards, which stays in the CPU's cache
  * (journal/stream-cost.md). The vector is computed on demand, and before that array would grow.
+ *
+ * <p>While one shard lags, the rows of all others queue behind their dependencies on it. Each
+ * shard's constraints are therefore linked, and an update stops at the first that is unsatisfied, so
+ * its cost does not depend on the length of the queue (journal/storm-at-an-edge.md).
  */
 final class AppliedVector {
   // The fields of a constraint: the ticks (FROM_TICK, TO_TICK] of SHARD are applied only together
@@ -16,7 +20,12 @@ final class AppliedVector {
   private static final int SHARD = 1;
   private static final int FROM_TICK = 2;
   private static final int TO_TICK = 3;
-  private static final int HEADER_LENGTH = 4;
+
+  /** The offset of the shard's next constraint, or {@link #NO_OFFSET}. */
+  private static final int NEXT_OFFSET = 4;
+
+  private static final int HEADER_LENGTH = 5;
+  private static final int NO_OFFSET = -1;
 
   private static final int MIN_UPDATE_LENGTH = 128;
 
@@ -25,9 +34,19 @@ final class AppliedVector {
   private final long[] appliedTicks;
   private final long[] candidate;
   private final int[] constraintCounts;
+
+  // By shard, the offsets of its first and last constraint, if its count is above 0.
+  private final int[] firstOffsets;
+  private final int[] lastOffsets;
+
+  private final int[] cursorOffsets;
   private long[] constraints = new long[2 * MIN_UPDATE_LENGTH];
   private volatile long[] publishedTicks;
   private int usedLength;
+
+  /** The part of {@link #usedLength} in constraints that are not applied. */
+  private int queuedLength;
+
   private int updateLength = MIN_UPDATE_LENGTH;
 
   AppliedVector(ShardStream[] streams) {
@@ -37,6 +56,9 @@ final class AppliedVector {
     candidate = new long[streams.length];
     publishedTicks = new long[streams.length];
     constraintCounts = new int[streams.length];
+    firstOffsets = new int[streams.length];
+    lastOffsets = new int[streams.length];
+    cursorOffsets = new int[streams.length];
   }
 
   /**
@@ -64,7 +86,8 @@ final class AppliedVector {
       constraints[usedLength + SHARD] = shard;
       constraints[usedLength + FROM_TICK] = fromTick;
       constraints[usedLength + TO_TICK] = toTick;
-      constraintCounts[shard]++;
+      linkConstraint(shard, usedLength);
+      queuedLength += end - usedLength;
       usedLength = end;
     }
     return constraintCounts[shard];
@@ -72,7 +95,7 @@ final class AppliedVector {
 
   /** Returns whether the queue has grown enough to pay for an {@link #update}. */
   boolean isUpdateDue() {
-    return usedLength >= updateLength;
+    return queuedLength >= updateLength;
   }
 
   /**
@@ -104,16 +127,46 @@ final class AppliedVector {
     return publishedTicks;
   }
 
+  private void linkConstraint(int shard, int offset) {
+    constraints[offset + NEXT_OFFSET] = NO_OFFSET;
+    if (constraintCounts[shard]++ == 0) {
+      firstOffsets[shard] = offset;
+    } else {
+      constraints[lastOffsets[shard] + NEXT_OFFSET] = offset;
+    }
+    lastOffsets[shard] = offset;
+  }
+
+  /**
+   * Visits the first constraint of every shard, then the second, and so on. In that order, a shard
+   * is lowered before the later constraints that depend on it are tested.
+   */
   private boolean lowerCandidate(long floor) {
-    boolean isLowered = false;
-    for (int offset = 0; offset < usedLength; offset += (int) constraints[offset + LENGTH]) {
-      int shard = (int) constraints[offset + SHARD];
-      // By Lamport's rule, every shard at the floor is causally closed.
-      long closedTick = Math.max(constraints[offset + FROM_TICK], floor);
-      if (closedTick < candidate[shard] && !isSatisfied(offset)) {
-        candidate[shard] = closedTick;
-        isLowered = true;
+    int cursorCount = 0;
+    for (int shard = 0; shard < streams.length; shard++) {
+      if (constraintCounts[shard] > 0) {
+        cursorOffsets[cursorCount++] = firstOffsets[shard];
       }
+    }
+    boolean isLowered = false;
+    while (cursorCount > 0) {
+      int keptCount = 0;
+      for (int index = 0; index < cursorCount; index++) {
+        int offset = cursorOffsets[index];
+        int shard = (int) constraints[offset + SHARD];
+        // By Lamport's rule, every shard at the floor is causally closed.
+        long closedTick = Math.max(constraints[offset + FROM_TICK], floor);
+        if (closedTick >= candidate[shard]) {
+          continue;
+        }
+        if (!isSatisfied(offset)) {
+          candidate[shard] = closedTick;
+          isLowered = true;
+        } else if (constraints[offset + NEXT_OFFSET] != NO_OFFSET) {
+          cursorOffsets[keptCount++] = (int) constraints[offset + NEXT_OFFSET];
+        }
+      }
+      cursorCount = keptCount;
     }
     return isLowered;
   }
@@ -130,21 +183,35 @@ final class AppliedVector {
   }
 
   private void removeAppliedConstraints() {
+    for (int shard = 0; shard < streams.length; shard++) {
+      int offset = firstOffsets[shard];
+      while (constraintCounts[shard] > 0 && constraints[offset + TO_TICK] <= candidate[shard]) {
+        constraintCounts[shard]--;
+        queuedLength -= (int) constraints[offset + LENGTH];
+        offset = (int) constraints[offset + NEXT_OFFSET];
+      }
+      firstOffsets[shard] = offset;
+    }
+    updateLength = MIN_UPDATE_LENGTH + queuedLength + queuedLength / 4;
+    if (queuedLength <= usedLength / 2) {
+      compactConstraints();
+    }
+  }
+
+  /** Moves the constraints that {@link #candidate} does not cover to the start of the array. */
+  private void compactConstraints() {
+    Arrays.fill(constraintCounts, 0);
     int keptLength = 0;
-    for (int offset = 0, length; offset < usedLength; offset += length) {
+    for (int offset = 0, length; keptLength < queuedLength; offset += length) {
       length = (int) constraints[offset + LENGTH];
       int shard = (int) constraints[offset + SHARD];
-      if (constraints[offset + TO_TICK] <= candidate[shard]) {
-        constraintCounts[shard]--;
-        continue;
-      }
-      if (keptLength < offset) {
+      if (constraints[offset + TO_TICK] > candidate[shard]) {
         System.arraycopy(constraints, offset, constraints, keptLength, length);
+        linkConstraint(shard, keptLength);
+        keptLength += length;
       }
-      keptLength += length;
     }
     usedLength = keptLength;
-    updateLength = MIN_UPDATE_LENGTH + usedLength + usedLength / 4;
     if (constraints.length > 64 * updateLength) {
       constraints = Arrays.copyOf(constraints, 16 * updateLength);
     }
