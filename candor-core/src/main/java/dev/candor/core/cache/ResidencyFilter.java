@@ -2,6 +2,7 @@ package dev.candor.core.cache;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A blocked Bloom filter that rules out most key IDs of a delta before an index is probed.
  *
  * <p>Nearly every ID in the stream belongs to a key that this edge does not hold, and probing a
- * hash table for each stalls on one cache miss after another. Testing a block of IDs without a
- * branch lets those misses overlap (journal/stream-cost.md). All shards share one array, so a frame
+ * hash table for each stalls on one cache miss after another. Testing a block of IDs without an
+ * unpredictable branch lets those misses overlap (journal/stream-cost.md). All shards share one array, so a frame
  * touches nothing else of the cache (journal/frames.md). An ID sets four bits of one word, and
  * there are 21 to 43 bits per entry.
  *
@@ -29,10 +30,14 @@ final class ResidencyFilter {
   /** A step of a rebuild copies whole tables until it has this many IDs. */
   private static final int REBUILD_STEP_SIZE = 1_024;
 
+  private static final int MASK_INDEX_BITS = 11;
+
+  /** The sets of four bits. One load from the CPU's first cache replaces eight shifts. */
+  private static final long[] MASKS = createMasks();
+
   private record Table(int shard, Int2ObjectHashMap<?> entriesById) {}
 
   private final List<Table> tables = new ArrayList<>();
-  private final long[] block = new long[Long.SIZE];
   private long[] words = new long[MIN_WORD_COUNT];
   private long idCount;
 
@@ -41,6 +46,10 @@ final class ResidencyFilter {
 
   private long nextIdCount;
   private int copiedTableCount;
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
 
   /** Registers a table of {@code shard}. Each ID that enters it must then be added here. */
   void addTable(int shard, Int2ObjectHashMap<?> entriesById) {
@@ -72,8 +81,7 @@ final class ResidencyFilter {
       for (int index = 0; index < words.length; index += WORDS_PER_CACHE_LINE) {
         sum += words[index];
       }
-      // The store keeps the compiler from removing the loads.
-      block[0] = sum;
+      prefetchedSum = sum;
     }
   }
 
@@ -89,19 +97,12 @@ final class ResidencyFilter {
 
   private long testBlock(int shard, int[] keyIds, int offset, int count) {
     long[] filterWords = words;
-    // The loop of loads is kept so short that the processor starts many of them at once.
-    for (int index = 0; index < count; index++) {
-      block[index] =
-          filterWords[getWordIndex(filterWords, computeHash(shard, keyIds[offset + index]))];
-    }
     long candidates = 0;
     for (int index = 0; index < count; index++) {
-      long word = block[index];
-      int bits = (int) computeHash(shard, keyIds[offset + index]);
-      // At most 3% of absent IDs pass the first two bits of computeMask, so the branch is
-      // predictable.
-      if ((word >>> (bits >>> 26) & word >>> (bits >>> 20) & 1) != 0) {
-        candidates |= (word >>> (bits >>> 14) & word >>> (bits >>> 8) & 1) << index;
+      long hash = computeHash(shard, keyIds[offset + index]);
+      // Under 1% of absent IDs pass, so the branch is predicted and the next loads start early.
+      if ((computeMask(hash) & ~filterWords[getWordIndex(filterWords, hash)]) == 0) {
+        candidates |= 1L << index;
       }
     }
     return candidates;
@@ -138,7 +139,17 @@ final class ResidencyFilter {
   }
 
   private static long computeMask(long hash) {
-    int bits = (int) hash;
-    return 1L << (bits >>> 8) | 1L << (bits >>> 14) | 1L << (bits >>> 20) | 1L << (bits >>> 26);
+    return MASKS[(int) hash >>> (Integer.SIZE - MASK_INDEX_BITS)];
+  }
+
+  private static long[] createMasks() {
+    SplittableRandom random = new SplittableRandom(0);
+    long[] masks = new long[1 << MASK_INDEX_BITS];
+    for (int index = 0; index < masks.length; index++) {
+      while (Long.bitCount(masks[index]) < 4) {
+        masks[index] |= 1L << random.nextInt(Long.SIZE);
+      }
+    }
+    return masks;
   }
 }

@@ -104,16 +104,40 @@ final class EliasFanoBlock implements KeyBlock {
 
   @Override
   public void forEachBatch(int[] batch, ObjIntConsumer<int[]> action) {
-    int index = 0;
-    for (int wordIndex = 0; index < idCount; wordIndex++) {
+    readBuckets(batch);
+    addLows(batch);
+    action.accept(batch, idCount);
+  }
+
+  /** Stores the bucket of each ID in {@code batch}. */
+  private void readBuckets(int[] batch) {
+    for (int wordIndex = 0, index = 0; index < idCount; wordIndex++) {
       long word = getHighWord(wordIndex);
       for (int end = Math.min(idCount, index + Long.bitCount(word)); index < end; index++) {
-        int bucket = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word) - index;
-        batch[index] = firstId + (bucket << lowBitCount | getLow(index));
+        batch[index] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word) - index;
         word &= word - 1;
       }
     }
-    action.accept(batch, idCount);
+  }
+
+  /** Turns the buckets in {@code batch} into IDs, with one load for four lows if they fit. */
+  private void addLows(int[] batch) {
+    int width = lowBitCount;
+    int index = 0;
+    for (; index + 3 < idCount && 4 * width <= Bits.WINDOW_BITS; index += 4) {
+      long lows = getLowWindow(index);
+      batch[index] = combineParts(batch[index], lows);
+      batch[index + 1] = combineParts(batch[index + 1], lows >>> width);
+      batch[index + 2] = combineParts(batch[index + 2], lows >>> (2 * width));
+      batch[index + 3] = combineParts(batch[index + 3], lows >>> (3 * width));
+    }
+    for (; index < idCount; index++) {
+      batch[index] = combineParts(batch[index], getLowWindow(index));
+    }
+  }
+
+  private int combineParts(int bucket, long lowWindow) {
+    return firstId + (bucket << lowBitCount | maskLow((int) lowWindow));
   }
 
   /** Returns the index of the bit after the first {@code bitCount} one bits of {@code word}. */
