@@ -67,6 +67,18 @@ With one stripe a gateway receives every shard's gap, and a slow one stalls twic
 Changes 1 and 2 alone passed 5 of 12 seeds with two stripes, and none with one. The simulator also charged a gateway for merging each gap that it had received as fragments, 1.3 s a shard, which no edge does.
 With all four and that correction, every edge got each gap exactly once in 18 of 20 runs, and in 16 of 16 on a later commit. The tests now count gaps. Their byte limit had included digests, was 41 bytes from failing, and missed a duplicate below a gateway.
 
+The test still passed only by its seed: 12 of 40 runs failed (20 seeds, with one and two stripes). In each, an edge had become a reserve while its gateway applied the gaps. Message traces showed four more causes.
+The last column is from removing one change, in eight of the failed runs.
+
+| Cause | Change | Runs that fail without it |
+| --- | --- | --- |
+| The reserve returned to its parent when one shard's gap had arrived, and dropped another's from its own backlog | It keeps its sources while one of them is asked for a long gap | 3 |
+| An origin removed a reserve that had missed two renewals as soon as another came, so its next request looked new | It keeps one that has not acknowledged a long gap, and does not count it | 2 |
+| A new reserve took all its requests to the origins after 200 ms, although its parent had those ticks | Only short gaps and backfills move that early | 1 |
+| A parent that applied other gaps answered after 2.5 s, and the timeout was 2 s | An edge that still pushes gets 4 s | 1 |
+
+We first suspected that a stall expires a half-received transfer. Extending that timeout changed none of the eight runs, and was dropped.
+
 ## What failed
 
 - **We expected the control lock to show in the total.** It moved the work from one thread to the other and saved 100 wake-ups a second, but deleting `ReadCoalescer` doubled a gateway's wake-ups, and in a region of 24 the two cancel.

@@ -58,4 +58,4 @@ it heard from in the last round: 16 packets a second, by calculation.
 Its first version copied all members at each removal of a mass failure, which was 8% of a simulated pause of three hosts in seven; a flag replaced the copy.
 
 Merging gossip was 23% of that pause's simulated CPU time, since each edge gets each record from six neighbors. We built a queue that sends no record back to the neighbors that sent it, and dropped it unmeasured.
-It changed the timing of `DisseminationTest.slowEdgesReceiveALongGapOnce`, whose property holds for only 15 of 20 seeds and stripe counts without the change, and for 16 with it. That repeated gap is not traced.
+It changed the timing of `DisseminationTest.slowEdgesReceiveALongGapOnce`, whose property holds for only 15 of 20 seeds and stripe counts without the change, and for 16 with it. That repeated gap had [four causes](frames.md#a-long-gap-once).

@@ -273,15 +273,18 @@ final class Relay implements StateMachine {
   }
 
   /**
-   * A reserve that has missed two renewals loses its subscription to one that is running. One that
-   * the others do not serve is admitted beside them, while that leaves room for every gateway.
+   * A reserve that has missed two renewals loses its subscription to one that is running, unless it
+   * has stalled on a long gap, which it would then get again. One that the others do not serve is
+   * admitted beside them, while that leaves room for every gateway.
    */
   private boolean admitReserve(Peer peer, boolean isUnserved, long nowNanos) {
     Predicate<Subscriber> isRival =
         other -> other.isReserve && other.peer.region().equals(peer.region());
-    removeSubscribers(
-        isRival.and(other -> nowNanos - other.renewedNanos > 2 * settings.renewNanos()));
-    return subscribers.values().stream().filter(isRival).count() < MAX_RESERVES
+    Predicate<Subscriber> isStalled =
+        other -> nowNanos - other.renewedNanos > 2 * settings.renewNanos();
+    removeSubscribers(isRival.and(isStalled).and(other -> !other.hasUnacknowledgedLongGap()));
+    return subscribers.values().stream().filter(isRival.and(isStalled.negate())).count()
+            < MAX_RESERVES
         || (isUnserved && subscribers.size() < MAX_SUBSCRIBERS / 2);
   }
 

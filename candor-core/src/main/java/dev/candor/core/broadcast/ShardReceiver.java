@@ -7,6 +7,7 @@ import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
 import dev.candor.core.repair.Cursor;
 import dev.candor.core.repair.FrameLog;
 import dev.candor.core.repair.ReorderBuffer;
@@ -162,11 +163,20 @@ final class ShardReceiver {
     if (repairSource == null || !repairSource.shards.get(shard)) {
       return false;
     }
-    long timeoutNanos =
-        isLongGap(nowNanos)
-            ? EdgeContext.LONG_GAP_NANOS / 2 + stalledNanos
-            : context.getSilenceNanos();
-    return nowNanos - Math.max(requestNanos, repairSource.repairNanos) < timeoutNanos;
+    long waitNanos = nowNanos - Math.max(requestNanos, repairSource.repairNanos);
+    if (!isLongGap(nowNanos)) {
+      return waitNanos < context.getSilenceNanos();
+    }
+    // An edge that still pushes is applying the gaps of other shards, and will answer after them.
+    long silenceNanos =
+        repairSource.isLocal ? Math.min(waitNanos, nowNanos - repairSource.activeNanos) : waitNanos;
+    return waitNanos - stalledNanos < EdgeContext.LONG_GAP_NANOS
+        && silenceNanos - stalledNanos < EdgeContext.LONG_GAP_NANOS / 2;
+  }
+
+  /** Returns whether {@code address} is the upstream that is asked. */
+  boolean isRepairSource(Address address) {
+    return repairSource != null && repairSource.address.equals(address);
   }
 
   long getRetainedBytes() {
@@ -175,11 +185,13 @@ final class ShardReceiver {
 
   /**
    * Returns whether a gateway should turn from an edge of its region to the origin. That edge may
-   * lack the same ticks and wait for this one, while its repairs of other shards keep arriving.
+   * lack the same ticks and wait for this one, while its repairs of other shards keep arriving. An
+   * edge is asked for a long gap only once it has sent later ticks, so that request keeps its timeout.
    */
   private boolean isLocalRequestOverdue(long nowNanos) {
     return repairSource != null
         && repairSource.isLocal
+        && (reorderBuffer.isEmpty() || !isLongGap(nowNanos))
         && nowNanos - requestNanos >= context.settings().renewNanos();
   }
 

@@ -328,7 +328,9 @@ final class SourceSelector {
     if (awaitedLead != null && !isAwaited(awaitedLead, nowNanos)) {
       awaitedLead = null;
     }
-    if (awaitedLead != null || (followed == null && !isActingReserve)) {
+    if (awaitedLead != null
+        || (followed == null && !isActingReserve)
+        || monitor.awaitsLongGapExceptFrom(parents, nowNanos)) {
       // Every upstream of a stalled shard seems current, and a long gap takes several round trips.
       parentLagNanos = nowNanos;
       followedLagNanos = nowNanos;

@@ -1,6 +1,7 @@
 package dev.candor.core.broadcast;
 
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,6 +131,15 @@ final class StreamMonitor {
   /** Returns whether this edge lacks {@code tick}, and awaits no long gap that would bring it. */
   boolean lacksTick(int shard, long tick, long nowNanos) {
     return tick > context.sink().getReceivedTick(shard) && !awaitsLongGap(shard, nowNanos);
+  }
+
+  /** Returns whether a long gap is on its way from an upstream other than {@code parents}. */
+  boolean awaitsLongGapExceptFrom(List<Address> parents, long nowNanos) {
+    return shards.stream()
+        .anyMatch(
+            shard ->
+                awaitsLongGap(shard, nowNanos)
+                    && parents.stream().noneMatch(receivers.get(shard)::isRepairSource));
   }
 
   boolean awaitsLongGap(int shard, long nowNanos) {

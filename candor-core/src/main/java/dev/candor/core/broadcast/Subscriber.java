@@ -91,6 +91,9 @@ final class Subscriber {
   private long lastNumber = -1;
   private long acknowledgedSequence;
 
+  /** The sequence of the last push with a long gap. */
+  private long longGapSequence;
+
   /** The lowest time from a push to its acknowledgement. It rises slowly, as paths change. */
   private long roundTripNanos;
 
@@ -192,6 +195,10 @@ final class Subscriber {
     return oldest == null ? 0 : nowNanos - oldest.sentNanos - roundTripNanos;
   }
 
+  boolean hasUnacknowledgedLongGap() {
+    return acknowledgedSequence < longGapSequence;
+  }
+
   boolean needsRepair() {
     return !isCurrent() && subscriptions.stream().anyMatch(Subscription::needsRepair);
   }
@@ -251,6 +258,7 @@ final class Subscriber {
         if (repair.stream().anyMatch(FrameLog::isBulk)) {
           // A subscriber that stalls on this answer would otherwise be new, and get it again.
           expiryNanos = nowNanos + 2 * EdgeContext.LONG_GAP_NANOS;
+          longGapSequence = relay.getNextSequence();
         }
         addMissingChain(subscription, chains);
         rows.addAll(repair);

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every run also checks each stamp, and each delta's keys: see {@link OverlayEdge}. */
@@ -242,8 +243,8 @@ class DisseminationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void slowEdgesReceiveALongGapOnce(int stripeCount) {
+  @CsvSource({"1, 1", "2, 1", "1, 4", "2, 7"})
+  void slowEdgesReceiveALongGapOnce(int stripeCount, long seed) {
     // An edge needs 3 s of CPU for the gap of 4 shards, each a bitmap of 156 KB.
     OverlayFleet fleet =
         new OverlayFleet(
@@ -257,7 +258,7 @@ class DisseminationTest {
                 new Geography(1, 250_000_000, 0),
                 BroadcastSettings.DEFAULT.with("fanout", "2").with("stripes", "" + stripeCount),
                 4_000),
-            1);
+            seed);
     runPartition(fleet, 860_000);
 
     OverlayReport report = OverlayReport.measure(fleet, 11 * SECOND);
