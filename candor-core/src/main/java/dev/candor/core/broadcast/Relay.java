@@ -36,6 +36,14 @@ final class Relay implements StateMachine {
   /** Two ticks of a storm. A larger bundle leaves at once, to be pipelined through the tree. */
   private static final int MAX_BUNDLE_BYTES = 128 << 10;
 
+  /** The same for rows that will be merged, which takes about 6 ms at this size. */
+  private static final int MAX_MERGED_BUNDLE_BYTES = 4 * MAX_BUNDLE_BYTES;
+
+  /**
+   * A subscriber that requests this interval has 16 or more edges on a host that is short of CPU.
+   */
+  private static final long MIN_MERGE_INTERVAL_NANOS = PushInterval.MAX_NANOS / 4;
+
   /** Bounds a push of small rows to about 1 MB. */
   private static final int MAX_BUNDLE_ROW_COUNT = 1_024;
 
@@ -62,6 +70,12 @@ final class Relay implements StateMachine {
   private long resumedSequence;
 
   private int bundleBytes;
+
+  /**
+   * Whether the next flush sends one row for each shard in a storm. A gateway then merges once what
+   * every edge below it would parse, probe and record for each tick (journal/storm-at-an-edge.md).
+   */
+  private boolean mergesBundle;
 
   /** The least time between pushes that every subscriber has requested. */
   private long intervalNanos;
@@ -135,6 +149,7 @@ final class Relay implements StateMachine {
     feed.log.append(row);
     bundleBytes += row.getLargeKeySetBytes();
     if (isBundled) {
+      mergesBundle |= row.isLarge() && hasOnlyPackedSubscribers();
       scheduleFlush(intervalNanos, bundle.addRow(row.shard(), nowNanos));
     } else {
       scheduleForwarding(nowNanos);
@@ -150,6 +165,11 @@ final class Relay implements StateMachine {
     scheduleForwarding(nowNanos);
   }
 
+  private boolean hasOnlyPackedSubscribers() {
+    return intervalNanos >= MIN_MERGE_INTERVAL_NANOS
+        && subscribers.values().stream().anyMatch(subscriber -> subscriber.needsHeartbeats);
+  }
+
   /** Below a gateway, pushes that already arrive at about the interval must not wait once more. */
   private void scheduleForwarding(long nowNanos) {
     scheduleFlush(intervalNanos * 3 / 4, nowNanos);
@@ -162,7 +182,8 @@ final class Relay implements StateMachine {
 
   /** Follows the rows of one push. */
   void finishRows(long nowNanos) {
-    if (bundleBytes >= MAX_BUNDLE_BYTES || feed.log.getUnsentRowCount() >= MAX_BUNDLE_ROW_COUNT) {
+    if (bundleBytes >= (mergesBundle ? MAX_MERGED_BUNDLE_BYTES : MAX_BUNDLE_BYTES)
+        || feed.log.getUnsentRowCount() >= MAX_BUNDLE_ROW_COUNT) {
       flush(nowNanos);
     }
   }
@@ -293,6 +314,10 @@ final class Relay implements StateMachine {
   }
 
   private void flush(long nowNanos) {
+    if (mergesBundle) {
+      mergesBundle = false;
+      feed.log.mergeOpenRows();
+    }
     boolean hasBulkRow = feed.log.hasUnsentBulkRow();
     Flush flush = new Flush(feed.log.sealRows(isRelay), hasBulkRow);
     for (Subscriber subscriber : subscribers.values()) {

@@ -186,7 +186,8 @@ final class ShardReceiver {
   /**
    * Returns whether a gateway should turn from an edge of its region to the origin. That edge may
    * lack the same ticks and wait for this one, while its repairs of other shards keep arriving. An
-   * edge is asked for a long gap only once it has sent later ticks, so that request keeps its timeout.
+   * edge is asked for a long gap only once it has sent later ticks, so that request keeps its
+   * timeout.
    */
   private boolean isLocalRequestOverdue(long nowNanos) {
     return repairSource != null

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nearly every ID in the stream belongs to a key that this edge does not hold, and probing a
  * hash table for each stalls on one cache miss after another. Testing a block of IDs without an
- * unpredictable branch lets those misses overlap (journal/stream-cost.md). All shards share one array, so a frame
- * touches nothing else of the cache (journal/frames.md). An ID sets four bits of one word, and
- * there are 21 to 43 bits per entry.
+ * unpredictable branch lets those misses overlap (journal/stream-cost.md). All shards share one
+ * array, so a frame touches nothing else of the cache (journal/frames.md). An ID sets four bits of
+ * one word, and there are 21 to 43 bits per entry.
  *
  * <p>Bits are never cleared, so the filter may admit an ID but never misses one. Once it is full,
  * each further {@link #add} copies some of the tables to {@code nextWords}, which then replaces it.

@@ -10,8 +10,8 @@ import java.util.Arrays;
  * (journal/stream-cost.md). The vector is computed on demand, and before that array would grow.
  *
  * <p>While one shard lags, the rows of all others queue behind their dependencies on it. Each
- * shard's constraints are therefore linked, and an update stops at the first that is unsatisfied, so
- * its cost does not depend on the length of the queue (journal/storm-at-an-edge.md).
+ * shard's constraints are therefore linked, and an update stops at the first that is unsatisfied,
+ * so its cost does not depend on the length of the queue (journal/storm-at-an-edge.md).
  */
 final class AppliedVector {
   // The fields of a constraint: the ticks (FROM_TICK, TO_TICK] of SHARD are applied only together

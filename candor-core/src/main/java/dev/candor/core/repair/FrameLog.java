@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +26,13 @@ public final class FrameLog {
   public static final long SLACK_TICKS = 500;
 
   /**
-   * This many rows a shard are kept whatever their size, so that every child can read a long gap.
+   * After a bulk row, this many rows a shard are kept whatever their size, so that every child can
+   * read a long gap.
    */
   private static final int MIN_ROW_COUNT = 160;
+
+  /** The span of those rows at the default tick, for which a full log keeps any other rows. */
+  private static final long MIN_RETAINED_TICKS = 1_600;
 
   private static final int MAX_ROW_COUNT = 2_048;
 
@@ -148,6 +153,24 @@ public final class FrameLog {
     addFrame(frame);
   }
 
+  /**
+   * Replaces the open rows of each shard that has a large one by their merge, unless they span more
+   * than {@link #SLACK_TICKS}.
+   */
+  public void mergeOpenRows() {
+    Map<Integer, List<DeltaRow>> rowsByShard =
+        openRows.stream().collect(Collectors.groupingBy(DeltaRow::shard));
+    openRows.clear();
+    for (List<DeltaRow> rows : rowsByShard.values()) {
+      long toTick = rows.getLast().toTick();
+      boolean isMerged =
+          rows.size() > 1
+              && rows.stream().anyMatch(DeltaRow::isLarge)
+              && rows.stream().allMatch(row -> toTick - row.fromTick() <= SLACK_TICKS);
+      openRows.addAll(isMerged ? List.of(DeltaRow.merge(rows)) : rows);
+    }
+  }
+
   /** Returns the number of rows since the last {@link #sealRows}. */
   public int getUnsentRowCount() {
     return unsentRowCount;
@@ -178,9 +201,7 @@ public final class FrameLog {
     unsentRowCount = 0;
     hasUnsentBulkRow = false;
     while (frameCount - firstNumber > sealed.size()
-        && rowCount - getEntry(firstNumber).frame.getRowCount()
-            >= (long) shardCount
-                * (isRelay && byteCount <= maxBytes ? MAX_ROW_COUNT : MIN_ROW_COUNT)) {
+        && isExpired(getEntry(firstNumber).frame, isRelay)) {
       removeOldestFrame();
     }
     if (!backfillsByShard.isEmpty()) {
@@ -459,6 +480,27 @@ public final class FrameLog {
     rowCount += frame.getRowCount();
     sealedRowCount += frame.getRowCount();
     byteCount += frame.estimateHeapBytes() + (long) Long.BYTES * frame.getRowCount();
+  }
+
+  private boolean isExpired(DeltaFrame oldest, boolean isRelay) {
+    boolean isFull = byteCount > maxBytes;
+    if (rowCount - oldest.getRowCount()
+        >= (long) shardCount * (isRelay && !isFull ? MAX_ROW_COUNT : MIN_ROW_COUNT)) {
+      return true;
+    }
+    // Merged rows have many ticks each, so their count alone would not bound a long storm.
+    return isFull
+        && headTicks[oldest.getShard(0)] - oldest.getToTick(0) > MIN_RETAINED_TICKS
+        && followsAllBulkRows(oldest);
+  }
+
+  private boolean followsAllBulkRows(DeltaFrame frame) {
+    for (int index = 0; index < frame.getRowCount(); index++) {
+      if (frame.getToTick(index) <= bulkRowTicks[frame.getShard(index)]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void removeOldestFrame() {

@@ -15,11 +15,14 @@ import dev.candor.core.node.Role;
 import dev.candor.core.repair.Cursor;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.TrafficKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RelayTest {
   private static final long MILLISECOND = 1_000_000;
@@ -77,6 +80,59 @@ class RelayTest {
     assertThat(pushes.stream().flatMap(push -> push.listRows().stream()).map(DeltaRow::toTick))
         .containsExactlyElementsOf(
             LongStream.rangeClosed(11, 310).mapToObj(tick -> 10 * tick).toList());
+  }
+
+  @Test
+  void gatewayMergesTheStormRowsOfAPushForPackedHosts() {
+    List<DeltaRow> published = publishAsGateway(40, 500);
+
+    List<DeltaRow> rows = takeRows();
+    assertThat(rows).hasSizeBetween(25, 27);
+    long tick = published.getFirst().fromTick();
+    for (DeltaRow row : rows) {
+      assertThat(row.fromTick()).isEqualTo(tick);
+      tick = row.toTick();
+      List<Delta> parts =
+          published.stream()
+              .filter(part -> part.toTick() > row.fromTick() && part.toTick() <= row.toTick())
+              .map(DeltaRow::toDelta)
+              .toList();
+      assertThat(row.toDelta()).isEqualTo(Delta.merge(parts));
+    }
+    assertThat(tick).isEqualTo(lastTick);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 500", "40, 100"})
+  void gatewayKeepsEachTickAtAShortIntervalOrWithoutAStorm(int intervalMillis, int keyCount) {
+    List<Delta> published =
+        publishAsGateway(intervalMillis, keyCount).stream().map(DeltaRow::toDelta).toList();
+
+    assertThat(takeRows())
+        .map(row -> row.toDelta().keyIds())
+        .containsExactlyElementsOf(published.stream().map(Delta::keyIds).toList());
+  }
+
+  /** Bundles one second of rows for a child that requests {@code intervalMillis}. */
+  private List<DeltaRow> publishAsGateway(int intervalMillis, int keyCount) {
+    relay.onMessage(
+        CHILD,
+        new BroadcastMessage.Subscribe(
+            0, 0, false, false, intervalMillis, List.of(new Cursor(0, 1, 0, 0))),
+        lastTick * MILLISECOND);
+    List<DeltaRow> rows = new ArrayList<>();
+    while (rows.size() < 100) {
+      rows.add(createNextRow(keyCount));
+      relay.appendRow(rows.getLast(), /* isBundled= */ true, lastTick * MILLISECOND);
+      relay.finishRows(lastTick * MILLISECOND);
+      relay.poll(lastTick * MILLISECOND);
+    }
+    relay.poll((lastTick + intervalMillis) * MILLISECOND);
+    return rows;
+  }
+
+  private List<DeltaRow> takeRows() {
+    return takePushes().stream().flatMap(push -> push.listRows().stream()).toList();
   }
 
   @Test
@@ -204,15 +260,15 @@ class RelayTest {
   }
 
   private void publishDelta(int keyCount) {
+    relay.appendRow(createNextRow(keyCount), false, lastTick * MILLISECOND);
+    relay.poll(lastTick * MILLISECOND);
+  }
+
+  private DeltaRow createNextRow(int keyCount) {
     KeySet keyIds = KeySet.of(random.ints(keyCount, 0, 1_250_000).toArray());
     lastTick += 10;
-    relay.appendRow(
-        DeltaRow.of(
-            new Delta(
-                0, new Lineage(1, 1, 0), lastTick - 10, lastTick, keyIds, Dependencies.NONE, 0)),
-        false,
-        lastTick * MILLISECOND);
-    relay.poll(lastTick * MILLISECOND);
+    return DeltaRow.of(
+        new Delta(0, new Lineage(1, 1, 0), lastTick - 10, lastTick, keyIds, Dependencies.NONE, 0));
   }
 
   /** Returns the lanes of the pushes that the remote edge is sent. */

@@ -225,6 +225,42 @@ class FrameLogTest {
   }
 
   @Test
+  void openRowsAreNotMergedWithALongGap() {
+    Delta gap = createDelta(0, 100, 60_000, createRandomKeys(20_000));
+    log.append(DeltaRow.of(gap));
+    log.append(createRow(60_000, 60_010));
+
+    log.mergeOpenRows();
+
+    assertThat(log.sealRows(true))
+        .flatMap(DeltaFrame::listRows)
+        .map(DeltaRow::toTick)
+        .containsExactly(60_000L, 60_010L);
+  }
+
+  @Test
+  void fullLogKeepsMergedRowsNoLongerThanSingleTicks() {
+    KeySet keyIds = createRandomKeys(30_000);
+    for (long tick = 100; tick < 10_000; tick += 100) {
+      appendDelta(createDelta(0, tick, tick + 100, keyIds), true);
+    }
+
+    assertThat(log.reaches(0, 8_400)).isTrue();
+    assertThat(log.reaches(0, 8_000)).isFalse();
+  }
+
+  @Test
+  void fullLogKeepsABulkRowUntilItsRowCountIsReached() {
+    appendDelta(createDelta(0, 100, 60_000, createRandomKeys(20_000)), true);
+    KeySet keyIds = createRandomKeys(30_000);
+    for (long tick = 60_000; tick < 65_000; tick += 100) {
+      appendDelta(createDelta(0, tick, tick + 100, keyIds), true);
+    }
+
+    assertThat(log.reaches(0, 100)).isTrue();
+  }
+
+  @Test
   void backfillKeepsContiguousRows() {
     appendRange(9_000, 9_100, true);
     log.addBackfill(createRow(100, 5_000));

@@ -16,7 +16,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final Frame.Type[] TYPES = Frame.Type.values();
 
   /** Holds the push of a packed host. Reused memory is in the CPU's cache, and is no garbage. */
-  private static final int SHARED_BUFFER_BYTES = 256 << 10;
+  private static final int SHARED_BUFFER_BYTES = 512 << 10;
 
   private static final FastThreadLocal<byte[]> SHARED_BUFFER =
       new FastThreadLocal<>() {

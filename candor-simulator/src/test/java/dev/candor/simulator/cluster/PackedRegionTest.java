@@ -5,10 +5,16 @@ import static dev.candor.simulator.engine.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.broadcast.BroadcastStatus;
+import dev.candor.core.origin.Change;
+import dev.candor.core.origin.WriteRequest;
+import dev.candor.core.read.ReadRequest;
+import dev.candor.core.read.ReadResult;
 import dev.candor.simulator.engine.Host;
 import dev.candor.simulator.engine.LinkFault;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -118,6 +124,60 @@ class PackedRegionTest {
           .as("round %d", round)
           .allMatch(child -> getStripe(child).upstreams().size() == 1);
     }
+  }
+
+  /** With this many edges on a host, the gateways merge the rows of a storm. */
+  @Test
+  void fullHostKeepsItsLeasesAndDropsEveryOldValueInAStorm() {
+    PackedRegion full = new PackedRegion(1, 150, 1, 1);
+    full.cluster.startEdges();
+    full.scheduler.runFor(5 * SECOND);
+    writeStorm(full, (byte) 1);
+    assertThat(readStormValues(full)).hasSize(150).containsOnly((byte) 1);
+
+    writeStorm(full, (byte) 2);
+
+    assertThat(readStormValues(full)).hasSize(150).containsOnly((byte) 2);
+  }
+
+  /** Writes 9,000 keys in 30 ticks, and waits for three push intervals. */
+  private static void writeStorm(PackedRegion region, byte value) {
+    for (int start = 0; start < 9_000; start += 300) {
+      List<Change> changes =
+          IntStream.range(start, start + 300)
+              .mapToObj(index -> new Change("/storm/" + index, "", new byte[] {value}))
+              .toList();
+      region
+          .cluster
+          .getShards()
+          .getFirst()
+          .writeKeys(new WriteRequest(changes, List.of()), _ -> {});
+      region.scheduler.runFor(10 * MILLISECOND);
+    }
+    assertThat(
+            region.scheduler.runUntil(
+                () -> region.cluster.getEdges().stream().anyMatch(SimulatedEdge::hasLapsedLease),
+                300 * MILLISECOND))
+        .isFalse();
+  }
+
+  /** Reads one key of the storm at each edge. */
+  private static List<Byte> readStormValues(PackedRegion region) {
+    List<Byte> values = new ArrayList<>();
+    List<SimulatedEdge> edges = region.cluster.getEdges();
+    for (int index = 0; index < edges.size(); index++) {
+      edges
+          .get(index)
+          .readKeys(
+              new ReadRequest(List.of("/storm/" + 60 * index), List.of()),
+              result -> {
+                if (result instanceof ReadResult.Served served) {
+                  values.add(Objects.requireNonNull(served.values().getFirst().body())[0]);
+                }
+              });
+    }
+    region.scheduler.runFor(500 * MILLISECOND);
+    return values;
   }
 
   private static BroadcastStatus.Stripe getStripe(SimulatedEdge edge) {
