@@ -1,7 +1,6 @@
 package dev.candor.cli.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.candor.cli.support.CommandException;
 import dev.candor.server.admin.Json;
 import dev.candor.server.status.ClusterReport;
 import java.io.IOException;
@@ -24,11 +23,6 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     JsonNode document = new AdminClient(target).fetchDocument("/cluster");
-    if (!document.has("fleet")) {
-      throw new CommandException(
-          document.path("reporter").asText()
-              + " runs an earlier release; ask an upgraded node, or use the command of its release");
-    }
     target.printResult(
         document,
         new StatusText(Json.MAPPER.treeToValue(document, ClusterReport.class), showsAll).format());

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens the stores and backups of formats 3 to 7; see {@code create-fixtures}. */
+/** Opens the stores and backups of formats 3 to 8; see {@code create-fixtures}. */
 class Format3StoreTest {
   @ParameterizedTest
   @CsvSource({
@@ -30,7 +30,11 @@ class Format3StoreTest {
     "format-7/single-copy.zip, 1",
     "format-7/three-replicas.zip, 3",
     "format-7/single-copy-backup.zip, 3",
-    "format-7/three-replicas-backup.zip, 1"
+    "format-7/three-replicas-backup.zip, 1",
+    "format-8/single-copy.zip, 1",
+    "format-8/three-replicas.zip, 3",
+    "format-8/single-copy-backup.zip, 3",
+    "format-8/three-replicas-backup.zip, 1"
   })
   void opensStoresAndBackups(String fixtureName, int replicaCount, @TempDir Path root)
       throws Exception {

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  */
 public record ColdStart(long tag, long startTick, long inheritedTick) {
   /** The tag of earlier formats' versions, and of versions that no write created. */
-  static final long NO_TAG = 0;
+  public static final long NO_TAG = 0;
 
   /** Store formats 4 and 5 have the lower tags, and their whole ticks have the index of 9,999. */
   private static final long MIN_TAG = 10_000;

@@ -34,6 +34,11 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
     public Link(long epoch, long startTick, long startWriteCount) {
       this(epoch, startTick, startWriteCount, startTick);
     }
+
+    /** Reads all fields but {@code inheritedTick}, which follows the last link. */
+    public static Link decodeStart(WireReader reader) {
+      return new Link(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    }
   }
 
   public EpochChain {
@@ -179,25 +184,13 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
   }
 
   public static EpochChain decode(WireReader reader) {
-    return decodeLinks(reader).addInheritedTicks(reader).addColdStarts(reader);
-  }
-
-  /**
-   * Decodes a store's chain, which ends before the inherited ticks in format 2, and before the cold
-   * starts in format 3.
-   */
-  public static EpochChain decodeStored(byte[] encoded) {
-    WireReader reader = new WireReader(encoded);
-    EpochChain chain = decodeLinks(reader);
-    chain = reader.getRemainingBytes() == 0 ? chain : chain.addInheritedTicks(reader);
-    if (reader.getRemainingBytes() > 0) {
-      return chain.addColdStarts(reader);
+    long incarnation = reader.readVarLong();
+    List<Link> links = new ArrayList<>();
+    for (Link link : reader.readList(Link::decodeStart)) {
+      long inheritedTick = link.startTick - reader.readVarLong(link.startTick);
+      links.add(new Link(link.epoch, link.startTick, link.startWriteCount, inheritedTick));
     }
-    List<ColdStart> possibleColdStarts =
-        chain.links.stream()
-            .map(link -> new ColdStart(ColdStart.NO_TAG, link.startTick, link.inheritedTick))
-            .toList();
-    return new EpochChain(chain.incarnation, chain.links, possibleColdStarts);
+    return new EpochChain(incarnation, links, reader.readList(ColdStart::decode));
   }
 
   public void encode(WireWriter writer) {
@@ -211,24 +204,5 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
         });
     links.forEach(link -> writer.writeVarLong(link.startTick - link.inheritedTick));
     writer.writeList(coldStarts, ColdStart::encode);
-  }
-
-  private EpochChain addColdStarts(WireReader reader) {
-    return new EpochChain(incarnation, links, reader.readList(ColdStart::decode));
-  }
-
-  private static EpochChain decodeLinks(WireReader reader) {
-    return new EpochChain(
-        reader.readVarLong(),
-        reader.readList(in -> new Link(in.readVarLong(), in.readVarLong(), in.readVarLong())));
-  }
-
-  private EpochChain addInheritedTicks(WireReader reader) {
-    List<Link> completed = new ArrayList<>();
-    for (Link link : links) {
-      long inheritedTick = link.startTick - reader.readVarLong(link.startTick);
-      completed.add(new Link(link.epoch, link.startTick, link.startWriteCount, inheritedTick));
-    }
-    return new EpochChain(incarnation, completed);
   }
 }

@@ -7,6 +7,7 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     List<EpochChain.Link> links = new ArrayList<>();
     List<ColdStart> coldStarts = new ArrayList<>();
     if (storedChain != null) {
-      EpochChain previous = EpochChain.decodeStored(storedChain);
+      EpochChain previous = EpochChain.decode(new WireReader(storedChain));
       incarnation = previous.incarnation();
       links.addAll(previous.links());
       coldStarts.addAll(previous.coldStarts());

@@ -71,11 +71,6 @@ final class GroupCommit {
     for (PendingWrite write : writes) {
       results.add(applyOnce(write.getRequest(), records, view, idempotencyLog));
     }
-    // An inverse restores the counters of the previous commit with writes, so no other changes
-    // them.
-    if (indexes.nextTagKey != null && hasWrites()) {
-      indexes.nextTagKey = records.deleteTagRecords(indexes.nextTagKey);
-    }
     idempotencyLog.finish(tick, mutations);
     if (sourcePosition != null) {
       mutations.put(StoreKeys.forSourcePosition(), sourcePosition);

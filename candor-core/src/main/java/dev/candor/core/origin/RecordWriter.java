@@ -7,7 +7,6 @@ import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.wire.WireReader;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the changes of one commit to records. */
 final class RecordWriter {
-
-  private static final int TAG_DELETES_PER_COMMIT = 256;
-
   /** Covers what a commit stores after its records, except for the change index's 4 B an ID. */
   private static final int TRAILING_BYTES = 256;
 
@@ -94,33 +90,6 @@ final class RecordWriter {
   /** Returns the catalog after this commit. Must follow {@link #finish}. */
   CollectionCatalog getCollectionCatalog() {
     return collections.getCatalog();
-  }
-
-  /**
-   * Deletes some of the records that store format 2 kept for purged tags, from {@code fromKey} on.
-   * Returns the key at which to continue, or null at the end.
-   */
-  byte @Nullable [] deleteTagRecords(byte[] fromKey) {
-    // A scan would sort all of the store's unflushed keys in each epoch's first commit.
-    if (view.get(StoreKeys.forDeletedTagRecords()) != null) {
-      return null;
-    }
-    List<byte[]> recordKeys = new ArrayList<>();
-    view.scanWhile(
-        fromKey,
-        StoreKeys.forRecord(PurgeKeys.forTag(String.valueOf(Character.MAX_VALUE))),
-        (recordKey, encoded) -> {
-          recordKeys.add(recordKey);
-          mutations.delete(recordKey);
-          keyIndex.lookUp(recordKey).remove(0);
-          keyIds.freeId(KeyRecord.decode(new WireReader(encoded)).keyId());
-          return recordKeys.size() < TAG_DELETES_PER_COMMIT;
-        });
-    if (recordKeys.size() == TAG_DELETES_PER_COMMIT) {
-      return recordKeys.getLast();
-    }
-    mutations.put(StoreKeys.forDeletedTagRecords(), new byte[0]);
-    return null;
   }
 
   /** Applies the changes of one request, in order. */

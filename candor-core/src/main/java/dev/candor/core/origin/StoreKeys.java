@@ -206,7 +206,7 @@ public final class StoreKeys {
     return createKey('m', 21);
   }
 
-  /** Exists once {@link RecordWriter#deleteTagRecords} has reached the end. */
+  /** Exists once {@link RecordMigration} has deleted the last record of a tag. */
   static byte[] forDeletedTagRecords() {
     return createKey('m', 32);
   }

@@ -16,7 +16,7 @@ public record StoredHistory(EpochChain chain, long writeCount, long lastWriteTic
     return List.of(StoreKeys.forEpochChain(), StoreKeys.forMetadata(), StoreKeys.forUndoneTick());
   }
 
-  /** Returns null if no epoch has begun on the store. */
+  /** Returns null if no epoch has begun on the store, which may be of any format. */
   public static @Nullable StoredHistory load(StoreView view) {
     byte[] encodedChain = view.get(StoreKeys.forEpochChain());
     if (encodedChain == null) {
@@ -24,7 +24,7 @@ public record StoredHistory(EpochChain chain, long writeCount, long lastWriteTic
     }
     ShardMetadata metadata = ShardMetadata.load(view);
     return new StoredHistory(
-        EpochChain.decodeStored(encodedChain), metadata.writeCount, metadata.lastWriteTick);
+        RecordMigration.decodeChain(encodedChain), metadata.writeCount, metadata.lastWriteTick);
   }
 
   /** Returns the last epoch with writes and its final count, or else the start of the chain. */

@@ -1,8 +1,5 @@
 package dev.candor.core.origin;
 
-import dev.candor.core.page.PurgeKeys;
-import org.jspecify.annotations.Nullable;
-
 /** What the commit tasks keep on the heap. It mirrors the store, and can be rebuilt from it. */
 final class WriteIndexes {
   KeyIndex keyIndex;
@@ -10,9 +7,6 @@ final class WriteIndexes {
 
   /** The limit on a commit's inverse, which takes up to four times its size until it is stored. */
   final long maxInverseBytes;
-
-  /** Where {@link RecordWriter#deleteTagRecords} continues. */
-  byte @Nullable [] nextTagKey = StoreKeys.forRecord(PurgeKeys.forTag(""));
 
   WriteIndexes(int shard, long seed, long keyIndexBytes) {
     keyIndex = new KeyIndex(seed, keyIndexBytes);

@@ -642,8 +642,10 @@ class SequencerTest {
     metadata.nextKeyId = Integer.MAX_VALUE;
     metadata.save(mutations);
     storage.store.apply(mutations);
+    Mutations migration = new Mutations();
+    RecordMigration.addStep(storage.store.openSnapshot(), migration);
+    storage.store.apply(migration);
     restart();
-    write(Change.createDelete("/absent"));
 
     put("/a", "1");
     List<WriteResult> create = submit(Precondition.NONE, createPut("/b", "1"));

@@ -6,11 +6,13 @@ import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.origin.KeyOwnership;
+import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.core.origin.Storage;
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredPlacement;
 import dev.candor.core.wire.Message;
 import dev.candor.server.admin.NodeContext;
@@ -23,14 +25,16 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes a leadership on only if the settings fit the store, and lets placement rules change node
- * by node. Confined to the mesh thread, except for the listener's methods and {@link #findProblem}.
+ * Passes a leadership on only after the {@link StoreMigration} and if the settings fit the store,
+ * and lets placement rules change node by node. Confined to the mesh thread, except for the
+ * listener's methods and {@link #findProblem}.
  *
  * <p>A leader with new rules stores them if they move none of its keys. From then on it refuses the
  * keys that it loses. It refuses those that it gains until every other shard has confirmed, after
@@ -44,7 +48,8 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
    */
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Inspection(@Nullable StoredPlacement stored, @Nullable String conflict) {}
+  private record Inspection(
+      boolean isMigrationDue, @Nullable StoredPlacement stored, @Nullable String conflict) {}
 
   private final NodeContext context;
   private final StoredSettings settings;
@@ -172,6 +177,8 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
             if (inspection == null) {
               CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, context.transport())
                   .execute(() -> restart(false));
+            } else if (equals(term) && inspection.isMigrationDue) {
+              commitAndRestart(StoreMigration::createStep);
             } else if (equals(term)) {
               onInspection(inspection, isConfirmed);
             }
@@ -183,6 +190,15 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
         shard.onLeadershipEnded();
         new Term(log, authority).start(isConfirmed);
       }
+    }
+
+    void commitAndRestart(Function<StoreView, Mutations> builder) {
+      storage.commit(
+          builder,
+          snapshot -> {
+            snapshot.close();
+            restart(false);
+          });
     }
 
     void addConfirmation(Address sender) {
@@ -213,7 +229,9 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
 
     Inspection inspectStore() {
       try (StoreSnapshot view = log.openSnapshot()) {
-        return new Inspection(StoredPlacement.load(view), settings.findConflict(view));
+        return StoreMigration.isDue(view)
+            ? new Inspection(true, null, null)
+            : new Inspection(false, StoredPlacement.load(view), settings.findConflict(view));
       }
     }
 
@@ -232,12 +250,7 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
                 : Stream.concat(stored.previousRules().stream(), Stream.of(stored.rules()))
                     .distinct()
                     .toList();
-        storage.commit(
-            view -> StoredPlacement.createUpdate(view, rules, previousRules),
-            snapshot -> {
-              snapshot.close();
-              restart(false);
-            });
+        commitAndRestart(view -> StoredPlacement.createUpdate(view, rules, previousRules));
       } else {
         if (!stored.previousRules().isEmpty()) {
           LOGGER.warn(

@@ -51,9 +51,9 @@ final class SeenPositionFile implements AutoCloseable {
     Path file = directory.resolve(FILE_NAME);
     List<String> lines =
         Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
-    // Formats 4 and 5 have a second checksum if the cluster has moved.
     if (lines.size() == 2
-        && List.of(lines.getFirst().split(" ", -1)).contains(computeChecksum(lines.getLast()))) {
+        && StoreMigration.parsePositionChecksums(lines.getFirst())
+            .contains(computeChecksum(lines.getLast()))) {
       node.restoreSeenPositions(
           new WireReader(HexFormat.of().parseHex(lines.getLast())).readList(Position::decode));
     }

@@ -11,7 +11,7 @@ import dev.candor.server.postgres.wal.WalMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyPatterns the templates of all rows that the source may have stored
  * @param markerPatterns the templates of the other tables, of which the shard stores only markers
- *     of {@link MisplacedRows}; null in an earlier format
- * @param mappingFingerprint see {@link TableMapping#computeFingerprint}; 0 in an earlier format
+ *     of {@link MisplacedRows}; null after a {@link CheckpointMigration} that found none
+ * @param mappingFingerprint see {@link TableMapping#computeFingerprint}; 0 if unknown, likewise
  * @param tables by key pattern, the tables whose stored rows are those after {@code transaction}
  * @param transaction the last stored transaction; null if the store matches no point in the WAL
  */
@@ -36,8 +36,7 @@ record Checkpoint(
     Map<String, TableSignature> tables,
     Members members,
     WalMessage.@Nullable Begin transaction) {
-  private static final int FORMAT_VERSION = 6;
-  private static final int FORMAT_2_SIGNATURE_BYTES = 9 * Long.BYTES;
+  static final int FORMAT_VERSION = 6;
 
   /** What identifies a stream. After any change, the WAL does not continue the store. */
   record Source(String systemId, long timeline, long publicationOid) {
@@ -47,50 +46,33 @@ record Checkpoint(
     }
   }
 
-  /** Before store format 6, the position's record had the whole checkpoint. */
+  /** Returns null if the store has none. Requires that {@link CheckpointMigration} is not due. */
   static @Nullable Checkpoint load(StoreView view) {
     byte[] position = view.get(StoreKeys.forSourcePosition());
-    byte[] state = view.get(StoreKeys.forSourceState());
     if (position == null) {
       return null;
-    } else if (state == null) {
-      return decode(position);
     }
-    Checkpoint stored = decode(state);
+    Checkpoint stored = decode(Objects.requireNonNull(view.get(StoreKeys.forSourceState())));
     return stored.withState(stored.tables, readTransaction(new WireReader(position)));
   }
 
-  private static Checkpoint decode(byte[] encoded) {
+  static Checkpoint decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
     int version = reader.readByte();
-    if (version > FORMAT_VERSION) {
+    if (version != FORMAT_VERSION) {
       throw new SourceException(
           "the store's WAL position has format "
               + version
               + "; this release reads up to "
               + FORMAT_VERSION);
     }
-    String systemId = reader.readString();
-    if (version == 1) {
-      reader.readLong(); // One hash of all tables, which a snapshot replaces with signatures.
-      return createUnpositioned(
-          new Source(systemId, 0, 0), reader.readList(WireReader::readString), List.of());
-    }
-    Source source = new Source(systemId, reader.readVarLong(), reader.readVarLong());
-    List<String> keyPatterns = reader.readList(WireReader::readString);
-    if (version == 2) {
-      // The release that wrote it could store wrong bodies, which a snapshot corrects.
-      reader.readList(
-          input -> Map.entry(input.readString(), input.readRawBytes(FORMAT_2_SIGNATURE_BYTES)));
-      return createUnpositioned(source, keyPatterns, reader.readList(WireReader::readString));
-    }
     return new Checkpoint(
-        source,
-        keyPatterns,
-        version > 3 && reader.readBoolean() ? reader.readList(WireReader::readString) : null,
+        new Source(reader.readString(), reader.readVarLong(), reader.readVarLong()),
+        reader.readList(WireReader::readString),
+        reader.readBoolean() ? reader.readList(WireReader::readString) : null,
         reader.readLong(),
         readMap(reader, TableSignature::decode),
-        readMembers(reader, version),
+        readMembers(reader),
         readTransaction(reader));
   }
 
@@ -183,36 +165,21 @@ record Checkpoint(
     }
   }
 
-  private static WalMessage.@Nullable Begin readTransaction(WireReader reader) {
+  static WalMessage.@Nullable Begin readTransaction(WireReader reader) {
     return reader.readBoolean()
         ? new WalMessage.Begin(reader.readLong(), reader.readLong(), reader.readInt())
         : null;
   }
 
-  private static Members readMembers(WireReader reader, int version) {
-    if (version > 4) {
-      return new Members(
-          reader.readString(),
-          reader.readList(WireReader::readString),
-          readMap(
-              reader, input -> new Members.ProvisionalCount(input.readString(), input.readInt())),
-          version > 5 ? reader.readList(Checkpoint::readClient) : List.of(),
-          reader.readList(WireReader::readString),
-          readMap(
-              reader, input -> new Members.ListedStandby(input.readString(), input.readString())));
-    }
-    List<String> standbyNames =
-        reader.readList(version == 3 ? WireReader::readString : Checkpoint::readFormat4Name);
-    List<String> primaryHosts = reader.readList(WireReader::readString);
-    Map<String, Members.ListedStandby> standbysByHost = new HashMap<>();
-    if (version == 3) {
-      readMap(reader, WireReader::readString); // Each host's name, whatever its upstream was.
-    } else {
-      readMap(reader, Checkpoint::readFormat4Standby)
-          .forEach(
-              (host, proven) -> proven.ifPresent(standby -> standbysByHost.put(host, standby)));
-    }
-    return new Members("", standbyNames, Map.of(), List.of(), primaryHosts, standbysByHost);
+  private static Members readMembers(WireReader reader) {
+    return new Members(
+        reader.readString(),
+        reader.readList(WireReader::readString),
+        readMap(reader, input -> new Members.ProvisionalCount(input.readString(), input.readInt())),
+        reader.readList(Checkpoint::readClient),
+        reader.readList(WireReader::readString),
+        readMap(
+            reader, input -> new Members.ListedStandby(input.readString(), input.readString())));
   }
 
   private static Members.Client readClient(WireReader reader) {
@@ -220,22 +187,7 @@ record Checkpoint(
         reader.readString(), reader.readString(), reader.readString(), reader.readString());
   }
 
-  private static String readFormat4Name(WireReader reader) {
-    String name = reader.readString();
-    reader.readString(); // The address.
-    reader.readString(); // The slot.
-    return name;
-  }
-
-  /** Returns the standby if its upstream was proven to be a listed server. */
-  private static Optional<Members.ListedStandby> readFormat4Standby(WireReader reader) {
-    String endpoint = reader.readString();
-    reader.readString(); // The upstream.
-    var standby = new Members.ListedStandby(readFormat4Name(reader), endpoint);
-    return reader.readBoolean() ? Optional.of(standby) : Optional.empty();
-  }
-
-  private static <T> Map<String, T> readMap(WireReader reader, Function<WireReader, T> decoder) {
+  static <T> Map<String, T> readMap(WireReader reader, Function<WireReader, T> decoder) {
     return reader.readList(input -> Map.entry(input.readString(), decoder.apply(input))).stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
@@ -248,17 +200,5 @@ record Checkpoint(
           output.writeString(entry.getKey());
           encoder.accept(entry.getValue(), output);
         });
-  }
-
-  private static Checkpoint createUnpositioned(
-      Source source, List<String> keyPatterns, List<String> standbyNames) {
-    return new Checkpoint(
-        source,
-        keyPatterns,
-        null,
-        0,
-        Map.of(),
-        new Members("", standbyNames, Map.of(), List.of(), List.of(), Map.of()),
-        null);
   }
 }

@@ -98,7 +98,7 @@ public final class MappingAgreement {
     if (mapping == null) {
       return null;
     }
-    Checkpoint stored = Checkpoint.load(view);
+    Checkpoint stored = CheckpointMigration.loadCheckpoint(view);
     if (stored != null && !checkMajority(isChanged(stored, mapping))) {
       return "no majority of the replicas of shard %d runs with this origin's 'postgres.tables', so it cannot lead; the shard stores %s"
           .formatted(shard, stored.keyPatterns());
@@ -111,7 +111,7 @@ public final class MappingAgreement {
     if (mapping == null) {
       return null;
     }
-    Checkpoint stored = Checkpoint.load(view);
+    Checkpoint stored = CheckpointMigration.loadCheckpoint(view);
     List<String> storedPatterns = stored == null ? List.of() : stored.keyPatterns();
     List<String> checkedPatterns = new ArrayList<>(storedPatterns);
     if (stored != null) {

@@ -5,10 +5,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.UUID;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,32 +28,6 @@ final class MetadataFiles {
     return Files.exists(file)
         && Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
             .anyMatch(line -> line.startsWith("term=") && !line.matches("term=[01]"));
-  }
-
-  /** Renames the group's directory of a release that named it after the replica count. */
-  static void renameGroupDirectory(ReplicaGroup group, DataDirectory directory) throws IOException {
-    Path raftDirectory = Files.createDirectories(directory.resolve(DataDirectory.RAFT_DIRECTORY));
-    Path groupDirectory = raftDirectory.resolve(group.getGroupId().getUuid().toString());
-    int replicaCount = group.members().getSet().replicas().size();
-    Path formerDirectory =
-        raftDirectory.resolve(new UUID(replicaCount, group.getShard()).toString());
-    try (Stream<Path> files = Files.list(raftDirectory)) {
-      if (files.anyMatch(
-          file ->
-              Files.isDirectory(file)
-                  && !file.equals(groupDirectory)
-                  && !file.equals(formerDirectory))) {
-        throw directory.createReplicaCountError(replicaCount);
-      }
-    }
-    if (!group.members().isStored()
-        && (hasElectionTerm(formerDirectory) || hasElectionTerm(groupDirectory))) {
-      group.bootstrap().requireUnchangedReplicas();
-    }
-    if (!formerDirectory.equals(groupDirectory) && Files.exists(formerDirectory)) {
-      Files.move(formerDirectory, groupDirectory, StandardCopyOption.ATOMIC_MOVE);
-      DataDirectory.sync(raftDirectory);
-    }
   }
 
   static void repairFiles(DataDirectory directory, Path groupDirectory) throws IOException {

@@ -58,7 +58,7 @@ public final class ReplicatedStore implements ShardStore {
 
   @Override
   public void start(Listener listener) throws IOException {
-    MetadataFiles.renameGroupDirectory(group, directory);
+    RaftDirectoryMigration.renameGroupDirectory(group, directory);
     try {
       replica = startReplica();
     } catch (DamagedStoreException e) {

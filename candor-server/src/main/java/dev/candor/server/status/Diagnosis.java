@@ -247,7 +247,7 @@ final class Diagnosis {
     if (totals.unreportedCount > 0) {
       addFinding(
           Health.DEGRADED,
-          "%s: no status from %s of its membership. They, or relays above them, are stalled, unreachable or of an earlier release"
+          "%s: no status from %s of its membership. They, or relays above them, are stalled or unreachable"
               .formatted(region.name(), formatCount(totals.unreportedCount, "edge")),
           List.of());
     }

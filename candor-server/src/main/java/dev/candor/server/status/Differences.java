@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -46,12 +45,7 @@ final class Differences {
             variants.stream().map(variant -> createGroup(variant, Configuration::release)),
             answers.stream()
                 .filter(answer -> answer.tree() == null)
-                .map(
-                    answer ->
-                        new Group(
-                            Objects.requireNonNullElse(answer.release(), "0.8.0 or earlier"),
-                            1,
-                            List.of(answer.name())))));
+                .map(answer -> new Group(answer.release(), 1, List.of(answer.name())))));
     result.compareHashes("routes", variants, Configuration::routesHash);
     result.compareHashes("access settings", variants, Configuration::accessHash);
     if (result.differences.stream().noneMatch(found -> found.warning.endsWith("routes"))) {

@@ -1,6 +1,5 @@
 package dev.candor.server.status;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.candor.core.node.Address;
 import dev.candor.core.status.SummaryTree;
 import java.util.List;
@@ -8,8 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's answer to a status request. Either {@code edge} or {@code origin} is set. An earlier
- * release omits the fields that it does not know.
+ * A node's answer to a status request. Either {@code edge} or {@code origin} is set.
  *
  * @param contacts at an origin, some edges of each region that it has heard from. At an edge, its
  *     region's gateways, the members that seem to be down, and those of its {@link RegionMemory}
@@ -21,7 +19,7 @@ public record NodeSummary(
     String name,
     String region,
     Address address,
-    @Nullable String release,
+    String release,
     ClusterReport.@Nullable Edge edge,
     SummaryTree.@Nullable Report tree,
     ClusterReport.@Nullable Origin origin,
@@ -31,12 +29,6 @@ public record NodeSummary(
     int crashCount,
     List<Contact> departures,
     List<Contact> origins) {
-  public NodeSummary {
-    memberCount = edge == null ? 0 : Math.max(memberCount, edge.memberCount());
-    departures = Objects.requireNonNullElse(departures, List.of());
-    origins = Objects.requireNonNullElse(origins, List.of());
-  }
-
   /** The sizes of an edge's membership. {@code memberCount} includes {@code suspectedCount}. */
   public record MemberCounts(int memberCount, int suspectedCount, int crashCount) {}
 
@@ -91,12 +83,6 @@ public record NodeSummary(
         0,
         departures,
         List.of());
-  }
-
-  /** Returns the regions of {@link #departures}, a field that an earlier release requires. */
-  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
-  public List<String> getDepartedRegions() {
-    return departures.stream().map(Contact::region).toList();
   }
 
   boolean isGateway() {

@@ -67,7 +67,7 @@ public final class RegionMemory {
   public void addAnswer(NodeSummary origin, long nowNanos) {
     originIndex = 0;
     long previousCount = countEdges();
-    origin.getDepartedRegions().forEach(regions::remove);
+    origin.departures().forEach(departure -> regions.remove(departure.region()));
     origin.contacts().stream()
         .filter(contact -> !contact.region().equals(ownRegion))
         .collect(Collectors.groupingBy(Contact::region))

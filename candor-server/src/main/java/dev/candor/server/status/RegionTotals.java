@@ -49,10 +49,7 @@ final class RegionTotals {
         Math.max(
             (int) round.unreachable().stream().filter(node -> node.isEdgeOf(name)).count(),
             findMaximum(answers, RegionTotals::countUnlistedFailures));
-    unreportedCount =
-        roots.isEmpty()
-            ? memberCount
-            : roots.stream().mapToInt(RegionTotals::countUnreported).sum();
+    unreportedCount = roots.stream().mapToInt(RegionTotals::countUnreported).sum();
     edgeCount =
         answers.isEmpty()
             ? Math.max(silentCount, round.edgeCountsByRegion().getOrDefault(name, 0))
@@ -118,7 +115,6 @@ final class RegionTotals {
     Set<Address> knownGateways = new HashSet<>();
     for (NodeSummary answer :
         answers.stream()
-            .filter(answer -> answer.tree() != null)
             .sorted(
                 Comparator.comparing((NodeSummary answer) -> !answer.isGateway())
                     .thenComparingInt(answer -> -getTree(answer).summary().counts().edgeCount()))

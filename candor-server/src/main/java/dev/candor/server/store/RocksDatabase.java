@@ -34,7 +34,6 @@ import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
-import org.rocksdb.WALRecoveryMode;
 
 /**
  * A shard's RocksDB database. It takes data only as whole tables, so its own memtable and
@@ -98,11 +97,7 @@ final class RocksDatabase implements AutoCloseable {
           .setMaxLogFileSize(8 << 20)
           .setTableFormatConfig(createTableFormat(filter).setBlockCache(cache));
       options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
-      // Only a store of format 6 or earlier has records in RocksDB's write-ahead log.
-      options.setWalRecoveryMode(
-          bound.sequenceNumber() == 0
-              ? WALRecoveryMode.TolerateCorruptedTailRecords
-              : WALRecoveryMode.PointInTimeRecovery);
+      options.setWalRecoveryMode(DirectoryMigration.selectRecoveryMode(bound));
       boolean isNew = bound.isEmpty() && !StoreFiles.hasDatabase(directory);
       verifier.verify(isNew ? 0 : StoreFiles.verifyBatches(directory, options, bound));
       Files.deleteIfExists(directory.resolve(NEW_TABLE_FILE));

@@ -94,13 +94,8 @@ public final class StoreFiles {
   static long verifyBatches(Path directory, Options options, SyncedSequence.Bound bound)
       throws RocksDBException, IOException {
     try (RocksDB database = openReadOnly(directory, options)) {
-      long missingCount = bound.sequenceNumber() - database.getLatestSequenceNumber();
       long lastIndex = WriteChain.readLastIndex(database, directory);
-      if (missingCount > 0) {
-        throw new DamagedStoreException(
-            directory,
-            "its write-ahead log lacks %d saved records. Restore a backup".formatted(missingCount));
-      }
+      DirectoryMigration.requireLoggedCommits(database, directory, bound);
       return lastIndex;
     }
   }

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -23,12 +22,7 @@ import org.jspecify.annotations.Nullable;
  * history that it belongs to. {@link StoreBootstrap} decides what it may hold. Thread-safe.
  */
 public final class StoreIdentity {
-  private static final String FORMAT_VERSION = "format_version";
-  private static final String FORMAT_WITHOUT_IDS = "2";
-
-  /** Later formats read these as they are. */
-  private static final List<String> READABLE_FORMATS =
-      List.of(FORMAT_WITHOUT_IDS, "3", "4", "5", "6", "7");
+  static final String FORMAT_VERSION = "format_version";
 
   /** A property that is absent until it is known. */
   enum Field {
@@ -50,7 +44,7 @@ public final class StoreIdentity {
     /** Present if the directory holds data of format 2, which has no history ID. */
     UPGRADE_ID;
 
-    private String getName() {
+    String getName() {
       return name().toLowerCase(Locale.ROOT);
     }
   }
@@ -73,9 +67,7 @@ public final class StoreIdentity {
     } catch (IllegalArgumentException e) {
       throw new IOException(file + " has an invalid cluster_id or history_id", e);
     }
-    if (FORMAT_WITHOUT_IDS.equals(loaded.get(FORMAT_VERSION)) && getHistoryId() == 0) {
-      loaded.put(Field.UPGRADE_ID.getName(), "1");
-    }
+    DirectoryMigration.markMissingHistory(loaded, getHistoryId());
   }
 
   /** Reads the identity in {@code root}, which need not exist or be locked. */
@@ -105,8 +97,7 @@ public final class StoreIdentity {
       }
       stored.putAll(expected);
     }
-    READABLE_FORMATS.forEach(
-        format -> stored.replace(FORMAT_VERSION, format, expected.get(FORMAT_VERSION)));
+    DirectoryMigration.raiseFormat(stored);
     for (Map.Entry<String, String> property : expected.entrySet()) {
       String storedValue = stored.get(property.getKey());
       if (!property.getValue().equals(storedValue)) {

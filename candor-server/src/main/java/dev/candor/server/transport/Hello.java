@@ -50,9 +50,7 @@ record Hello(
         claim,
         lane,
         lane == Lane.DATAGRAM || reader.readBoolean() ? SessionOffer.decode(reader) : null,
-        reader.getRemainingBytes() > 0
-            ? reader.readOptional(ReplicaDirectory.Announcement::decode)
-            : null);
+        reader.readOptional(ReplicaDirectory.Announcement::decode));
   }
 
   byte[] encode() {

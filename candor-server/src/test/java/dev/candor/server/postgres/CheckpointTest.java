@@ -10,7 +10,10 @@ import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.wal.WalMessage;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTest {
   @Test
@@ -90,8 +93,10 @@ class CheckpointTest {
                 Map.of("host-a", new Members.ListedStandby("a", "10.0.0.2:5432"))));
   }
 
-  @Test
-  void format5KeepsItsMembersAndHasNoClients() {
+  /** Store format 6 has that version in the state's record, and the position in its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void version5KeepsItsMembersAndHasNoClients(boolean hasStateRecord) {
     WireWriter writer = new WireWriter();
     writer.writeByte(5);
     writer.writeString("system");
@@ -108,7 +113,20 @@ class CheckpointTest {
     }
     writer.writeBoolean(false);
 
-    assertThat(loadCheckpoint(writer.toByteArray()).members())
+    WireWriter position = new WireWriter();
+    position.writeBoolean(true);
+    position.writeLong(1);
+    position.writeLong(2);
+    position.writeInt(3);
+
+    Checkpoint checkpoint =
+        hasStateRecord
+            ? migrateCheckpoint(position.toByteArray(), writer.toByteArray())
+            : loadCheckpoint(writer.toByteArray());
+
+    assertThat(checkpoint.transaction())
+        .isEqualTo(hasStateRecord ? new WalMessage.Begin(1, 2, 3) : null);
+    assertThat(checkpoint.members())
         .isEqualTo(
             new Members(
                 "system", List.of("standby"), Map.of(), List.of(), List.of("first"), Map.of()));
@@ -133,6 +151,8 @@ class CheckpointTest {
             new WalMessage.Begin(1, 2, 3));
 
     assertThat(loadCheckpoint(checkpoint.encode())).isEqualTo(checkpoint);
+    assertThat(migrateCheckpoint(checkpoint.encodePosition(), checkpoint.encode()))
+        .isEqualTo(checkpoint);
   }
 
   @Test
@@ -170,10 +190,26 @@ class CheckpointTest {
   }
 
   private static Checkpoint loadCheckpoint(byte[] encoded) {
+    return migrateCheckpoint(encoded, null);
+  }
+
+  /** Returns what a leader reads after the migration, which a follower must read before it. */
+  private static Checkpoint migrateCheckpoint(byte[] position, byte @Nullable [] state) {
     Mutations mutations = new Mutations();
-    mutations.put(StoreKeys.forSourcePosition(), encoded);
+    mutations.put(StoreKeys.forSourcePosition(), position);
+    if (state != null) {
+      mutations.put(StoreKeys.forSourceState(), state);
+    }
     MemoryStore store = new MemoryStore();
     store.apply(mutations);
-    return Checkpoint.load(store.openSnapshot());
+    Checkpoint unmigrated = CheckpointMigration.loadCheckpoint(store.openSnapshot());
+    Mutations migration = new Mutations();
+    CheckpointMigration.addStep(store.openSnapshot(), migration);
+    store.apply(migration);
+
+    assertThat(CheckpointMigration.isDue(store.openSnapshot())).isFalse();
+    Checkpoint migrated = Checkpoint.load(store.openSnapshot());
+    assertThat(migrated).isEqualTo(unmigrated);
+    return migrated;
   }
 }
