@@ -24,6 +24,9 @@ public final class StarvationDetector {
   /** The highest result of {@link #getLevel}. The lowest is 0. */
   public static final int STARVED_LEVEL = 6;
 
+  /** The longest time for which a replica keeps its level after a handover. */
+  public static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   /** A single pause marks one window, which is shorter than a handover's minimum advantage. */
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -35,7 +38,6 @@ public final class StarvationDetector {
   private static final int STARVED_PERMILLE = 750;
   private static final int FIRST_LEVEL_PERMILLE = 20;
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final boolean sharesMachine;
 

@@ -31,6 +31,10 @@ final class LeaderFitness {
   private final Map<Integer, Integer> fitnessByIndex = new HashMap<>();
   private final Map<Integer, Long> fitterSinceNanos = new HashMap<>();
   private final Map<Integer, Long> failedTransferNanos = new HashMap<>();
+
+  /** When each peer last led, if it then lacked CPU time. */
+  private final Map<Integer, Long> delayedLeaderNanos = new HashMap<>();
+
   private final StarvationDetector starvation;
 
   /** Whether the own fitness is a leader's. A follower's does not apply after an election. */
@@ -93,9 +97,19 @@ final class LeaderFitness {
     }
   }
 
+  /** Records that a peer leads, with the fitness that it has just reported. */
+  synchronized void recordLeader(int peerIndex, long nowNanos) {
+    if (lacksCpuTime(getFitness(peerIndex))) {
+      delayedLeaderNanos.put(peerIndex, nowNanos);
+    } else {
+      delayedLeaderNanos.remove(peerIndex);
+    }
+  }
+
   /** Records that a peer is unreachable, not current or about to stop. */
   synchronized void removePeer(int peerIndex) {
     fitnessByIndex.remove(peerIndex);
+    delayedLeaderNanos.remove(peerIndex);
     fitterSinceNanos.remove(peerIndex);
   }
 
@@ -140,11 +154,17 @@ final class LeaderFitness {
 
   /**
    * Returns whether the preferred replica may take over from this one. Both are rated as followers,
-   * so equally crowded machines share the leaders, and that replica has no reason to hand back.
+   * so equally crowded machines share the leaders, and that replica has no reason to hand back. One
+   * that lacked CPU time as the leader waits for the longest backoff.
    */
-  synchronized boolean isFitForPreference(int peerIndex) {
+  synchronized boolean isFitForPreference(int peerIndex, long nowNanos) {
+    delayedLeaderNanos
+        .values()
+        .removeIf(nanos -> nowNanos - nanos >= StarvationDetector.MAX_BACKOFF_NANOS);
     int peerFitness = getFitness(peerIndex);
-    return peerFitness >= Math.max(0, ownFitnessAsFollower) && !isStarved(peerFitness);
+    return peerFitness >= Math.max(0, ownFitnessAsFollower)
+        && !isStarved(peerFitness)
+        && !delayedLeaderNanos.containsKey(peerIndex);
   }
 
   /** Returns whether a peer can serve, and at least as well as this replica. */

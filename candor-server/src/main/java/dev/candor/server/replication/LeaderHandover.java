@@ -80,7 +80,9 @@ final class LeaderHandover {
       return ownFitness < 0 ? Decision.HAND_OVER_IMMEDIATELY : Decision.HAND_OVER_BETWEEN_WRITES;
     }
     return group.config().postgres() == null
-            && fitness.isFitForPreference(preference.getPreferredIndex())
+            && fitness.isFitForPreference(preference.getPreferredIndex(), System.nanoTime())
+            && !followers.isEmpty()
+            && selectSuccessor(followers) == preference.getPreferredIndex()
             && preference.tryStartHandover(followers, electedNanos, clock.readNanos())
         ? Decision.HAND_OVER_BETWEEN_WRITES
         : Decision.KEEP_LEADERSHIP;
@@ -141,12 +143,7 @@ final class LeaderHandover {
     if (!division.getInfo().isLeader() || followers.isEmpty()) {
       return;
     }
-    int successorIndex =
-        Collections.min(
-            followers,
-            fitness
-                .orderSuccessors(System.nanoTime())
-                .thenComparing(preference.orderSuccessors(clock.readNanos())));
+    int successorIndex = selectSuccessor(followers);
     RaftPeerId successor = ReplicaGroup.toPeerId(successorIndex);
     LOGGER.info("Handing the leadership to replica {}", successor);
     try {
@@ -172,6 +169,14 @@ final class LeaderHandover {
     if (division.getInfo().isLeader()) {
       fitness.recordFailedTransfer(successorIndex, System.nanoTime());
     }
+  }
+
+  private int selectSuccessor(List<Integer> followers) {
+    return Collections.min(
+        followers,
+        fitness
+            .orderSuccessors(System.nanoTime())
+            .thenComparing(preference.orderSuccessors(clock.readNanos())));
   }
 
   /** Ratis transfers no leadership before its first entry is applied. */

@@ -189,6 +189,9 @@ final class QuorumProber implements AutoCloseable {
     if (report != null && isCurrent && !report.isLeaving()) {
       eligibleSinceNanos.putIfAbsent(peerIndex, sendNanos);
       parts.fitness.setFitness(peerIndex, report.fitness(), System.nanoTime());
+      if (report.leaderView() == LeaderView.SELF) {
+        parts.fitness.recordLeader(peerIndex, System.nanoTime());
+      }
     } else {
       eligibleSinceNanos.remove(peerIndex);
       parts.fitness.removePeer(peerIndex);

@@ -116,7 +116,7 @@ class LeaderFitnessTest {
       preferred.recordWakeUp(nowNanos);
       preferred.setOwnFitness(1, false, nowNanos);
       successor.setFitness(0, preferred.getOwnFitness(), nowNanos);
-    } while (!successor.isFitForPreference(0) && nowNanos < 1_000 * SECOND);
+    } while (!successor.isFitForPreference(0, nowNanos) && nowNanos < 1_000 * SECOND);
 
     assertThat(nowNanos).isEqualTo(620 * SECOND);
   }
@@ -170,8 +170,18 @@ class LeaderFitnessTest {
     leader.setFitness(1, measureWakeUps(1, 11, false).getOwnFitness(), 20 * SECOND);
     leader.setFitness(2, measureWakeUps(2, 12, false).getOwnFitness(), 20 * SECOND);
 
-    assertThat(leader.isFitForPreference(1)).isTrue();
-    assertThat(leader.isFitForPreference(2)).isFalse();
+    assertThat(leader.isFitForPreference(1, 20 * SECOND)).isTrue();
+    assertThat(leader.isFitForPreference(2, 20 * SECOND)).isFalse();
+  }
+
+  @Test
+  void preferredReplicaThatLedWithDelaysWaitsEvenForACrowdedSuccessor() {
+    LeaderFitness successor = measureWakeUps(0, 15, true);
+    successor.setFitness(1, measureWakeUps(1, 11, true).getOwnFitness(), 20 * SECOND);
+    successor.recordLeader(1, 20 * SECOND);
+
+    assertThat(successor.isFitForPreference(1, 619 * SECOND)).isFalse();
+    assertThat(successor.isFitForPreference(1, 620 * SECOND)).isTrue();
   }
 
   /** Returns a replica that has woken every {@code intervalMillis} for 20 s. */
