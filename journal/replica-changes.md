@@ -20,8 +20,7 @@ A *set* is one version of the members. `C(k)` is the voters of version k.
 
 Addresses in the mesh are outside the invariant: a wrong one costs time.
 
-**What remains.** A shard with one voter has one disk. If that returns to an old copy and the host reboots, only a probe within 1 s, an edge or another shard reveals it.
-The same holds for the disk of a former single copy that starts with its former settings, without the probe.
+**What remains.** A shard with one voter has one disk. If that returns to an old copy and the host reboots, only [its settings or another node](bugs/former-only-voter-led-beside-later-replicas.md) can reveal it.
 A reviewing model found that such a disk ignored even an intact memory, and led at once; `SingleCopyConversionTest.diskFromBeforeTheConversionLeadsNoSecondShard` failed then. With two voters, a replica that returns to an earlier host *and* an old disk, beside a removed replica that missed its removal, is a stale majority of the former three.
 
 ## Options

@@ -77,6 +77,8 @@ public final class ReplicaDirectory {
   private final List<ReplicaSet> configuredSets;
   private volatile State state;
   private int ownShard = -1;
+  private long ownHistoryId;
+  private volatile long highestOwnVersion;
 
   /** Takes the sets of the settings, by shard. */
   public ReplicaDirectory(List<ReplicaSet> configuredSets) {
@@ -140,11 +142,24 @@ public final class ReplicaDirectory {
   public synchronized void addAnnouncement(Announcement announcement) {
     int shard = announcement.set.shard();
     Announcement known = findAnnouncement(shard);
+    recordRevision(announcement.getRevision());
     if (shard < configuredSets.size()
         && shard != ownShard
         && (known == null || announcement.getRevision().supersedes(known.getRevision()))) {
       putAnnouncement(announcement);
     }
+  }
+
+  /** Records that another node knows {@code revision}. */
+  public synchronized void recordRevision(Revision revision) {
+    if (revision.shard == ownShard && revision.historyId == ownHistoryId) {
+      highestOwnVersion = Math.max(highestOwnVersion, revision.version);
+    }
+  }
+
+  /** Returns the highest version of the published history that another node has named, or 0. */
+  public long getHighestOwnVersion() {
+    return highestOwnVersion;
   }
 
   /**
@@ -161,6 +176,7 @@ public final class ReplicaDirectory {
       return;
     }
     ownShard = set.shard();
+    ownHistoryId = set.historyId();
     var announcement =
         new Announcement(Math.max(minGeneration, known == null ? 0 : known.generation), set);
     boolean isNeeded =

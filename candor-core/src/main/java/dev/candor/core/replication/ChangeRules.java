@@ -1,5 +1,6 @@
 package dev.candor.core.replication;
 
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Replica;
 import dev.candor.core.node.ReplicaDirectory;
 import dev.candor.core.node.ReplicaSet;
@@ -7,7 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which changes of a {@link ReplicaSet} a leader may propose. */
+/** Decides which changes of a {@link ReplicaSet} a leader may propose, and when one voter may lead alone. */
 public final class ChangeRules {
   private ChangeRules() {}
 
@@ -44,6 +45,27 @@ public final class ChangeRules {
                 member.id(),
                 set.shard(),
                 next.listVoters().stream().filter(isCurrent.negate()).map(Replica::id).toList());
+  }
+
+  /**
+   * Returns what shows that the shard may have gained voters since {@code set}, whose only voter
+   * would then lead beside them; otherwise null.
+   *
+   * @param highestVersion the highest version that another node has named. A learner can apply one
+   *     version before its leader does, and a new voter takes two
+   * @param configured the list in the settings
+   */
+  public static @Nullable String findLaterVoters(
+      ReplicaSet set, long highestVersion, List<Address> configured) {
+    if (highestVersion > set.version() + 1) {
+      return "another node knows version %d of the replicas, and this directory has version %d"
+          .formatted(highestVersion, set.version());
+    }
+    return configured.stream()
+        .filter(address -> set.findByAddress(address) == null && !set.wasRemoved(address))
+        .findFirst()
+        .map(address -> "'shards' lists %s, which this directory has never had as a replica".formatted(address))
+        .orElse(null);
   }
 
   /** Returns whether a majority of the voters could acknowledge a commit without catching up. */

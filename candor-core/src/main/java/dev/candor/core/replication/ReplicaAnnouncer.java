@@ -29,6 +29,9 @@ public final class ReplicaAnnouncer {
 
   private static final long ROTATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Several of these fit the time for which a starting origin listens before it serves. */
+  private static final long REMINDER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Address ownAddress;
   private final int shard;
   private final Topology topology;
@@ -45,7 +48,7 @@ public final class ReplicaAnnouncer {
   private long nextOfferNanos = Long.MIN_VALUE;
   private long nextRotationNanos = Long.MIN_VALUE;
   private int rotationIndex;
-  private volatile long highestSeenVersion;
+  private long nextReminderNanos = Long.MIN_VALUE;
 
   public ReplicaAnnouncer(
       Address ownAddress,
@@ -75,7 +78,7 @@ public final class ReplicaAnnouncer {
 
   /** Returns whether a peer knows a later set of this origin's history. Thread-safe. */
   public boolean hasOutdatedSet() {
-    return highestSeenVersion > ownSet.get().version();
+    return topology.replicas().getHighestOwnVersion() > ownSet.get().version();
   }
 
   /** Sends the next offer if it is due. The origin's other timers cause enough polls. */
@@ -90,6 +93,7 @@ public final class ReplicaAnnouncer {
       return;
     }
     nextOfferNanos = nowNanos + OFFER_INTERVAL_NANOS;
+    remindReplicas(nowNanos);
     if (!isServing.getAsBoolean()) {
       return;
     }
@@ -113,15 +117,30 @@ public final class ReplicaAnnouncer {
   }
 
   /**
+   * Makes an offer to each replica that the set or the settings list, also without a leader. One
+   * that has returned to a disk from when it was the only voter knows no address to ask.
+   */
+  private void remindReplicas(long nowNanos) {
+    ReplicaSet set = ownSet.get();
+    if (set.version() > 1 && set.findByAddress(ownAddress) != null && nowNanos >= nextReminderNanos) {
+      nextReminderNanos = nowNanos + REMINDER_INTERVAL_NANOS;
+      Stream.concat(
+              set.listAddresses().stream(),
+              topology.replicas().listConfiguredSets().get(shard).listAddresses().stream()
+                  .filter(set::wasRemoved))
+          .filter(address -> !address.equals(ownAddress))
+          .forEach(gossip::sendOffer);
+    }
+  }
+
+  /**
    * Keeps this shard's set ahead of {@code seen}. Another history or a later version is left from
    * before a restore or an accepted loss if this replica serves. Otherwise this one may be the old
    * copy.
    */
   private void raiseGeneration(Revision seen) {
     ReplicaSet set = ownSet.get();
-    if (seen.historyId() == set.historyId()) {
-      highestSeenVersion = Math.max(highestSeenVersion, seen.version());
-    }
+    topology.replicas().recordRevision(seen);
     Announcement own = topology.replicas().findAnnouncement(shard);
     if (seen.historyId() == set.historyId() && seen.version() <= set.version()) {
       topology.replicas().publishOwnSet(set, seen.generation());

@@ -3,6 +3,7 @@ package dev.candor.server.origin;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.Problem;
+import dev.candor.server.replication.ShardMembers;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StoreBootstrap;
@@ -14,7 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes a leadership on only while the cluster admits this origin; see {@link ClusterAdmission}.
+ * Passes a leadership on only while the cluster admits this origin; see {@link ClusterAdmission}
+ * and {@link ShardMembers#findLaterVoters}.
  */
 final class AdmissionGate implements ShardStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionGate.class);
@@ -22,11 +24,14 @@ final class AdmissionGate implements ShardStore.Listener {
   private final Executor meshThread;
   private final ClusterAdmission admission;
   private final StoreBootstrap bootstrap;
+  private final ShardMembers members;
   private final ShardStore.Listener next;
   private @Nullable Runnable leadershipStart;
   private boolean isStarted;
+  private volatile @Nullable String laterVoters;
 
-  AdmissionGate(NodeContext context, StoreBootstrap bootstrap, ShardStore.Listener next) {
+  AdmissionGate(NodeContext context, StoreBootstrap bootstrap, ShardMembers members, ShardStore.Listener next) {
+    this.members = members;
     this.next = next;
     this.bootstrap = bootstrap;
     meshThread = context.transport();
@@ -48,11 +53,25 @@ final class AdmissionGate implements ShardStore.Listener {
   /** Returns why this origin refuses all requests, or null. */
   @Nullable Problem findProblem() {
     String conflict = admission.getConflict();
+    conflict = conflict == null ? laterVoters : conflict;
     return conflict == null
         ? null
         : Problem.createRefusal(
             "cluster_conflict",
             "this origin's settings or data directory conflict with the cluster: " + conflict);
+  }
+
+  /** Follows {@link ShardMembers#findLaterVoters}. Runs on the mesh thread. */
+  void checkMembers() {
+    String reason = members.findLaterVoters();
+    boolean isChanged = (reason == null) != (laterVoters == null);
+    laterVoters = reason;
+    if (isChanged) {
+      if (reason != null) {
+        LOGGER.error("Refusing all requests: {}", reason);
+      }
+      updateLeadership();
+    }
   }
 
   private void setLeadership(@Nullable Runnable start) {
@@ -71,7 +90,7 @@ final class AdmissionGate implements ShardStore.Listener {
         LOGGER.warn("The origins' addresses were not stored: {}", e.getMessage());
       }
     }
-    Runnable start = admission.isAdmitted() ? leadershipStart : null;
+    Runnable start = admission.isAdmitted() && laterVoters == null ? leadershipStart : null;
     if (start != null && !isStarted) {
       start.run();
     } else if (start == null && isStarted) {

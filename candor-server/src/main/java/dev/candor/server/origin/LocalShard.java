@@ -69,6 +69,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private final ShardProblems problems;
   private final HandoverGate handoverGate;
   private final SubscriberRegions subscriberRegions;
+  private Runnable pollAction = () -> {};
   private boolean hasSettingsConflict;
   private @Nullable CommitLog currentLog;
   private volatile @Nullable FormerOwnerCheck formerOwners;
@@ -272,6 +273,11 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   /** Records whether the settings contradict the store. Runs on the mesh thread. */
   void setSettingsConflict(boolean hasConflict) {
     hasSettingsConflict = hasConflict;
+  }
+
+  /** Sets what runs before each poll. Must precede the start of the transport. */
+  void setPollAction(Runnable action) {
+    pollAction = action;
   }
 
   /** Repeats the values in transit, and then hands over between writes. Blocks. */
@@ -492,6 +498,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   @Override
   public long poll(long pollNanos) {
+    pollAction.run();
     // The arrival time of a write must not be earlier than its submission.
     List<LongConsumer> writes = new ArrayList<>();
     for (LongConsumer write; (write = submittedWrites.poll()) != null; ) {

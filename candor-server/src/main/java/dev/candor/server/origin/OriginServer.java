@@ -134,7 +134,8 @@ public final class OriginServer implements ManagedNode {
       }
     }
     placementGate = new PlacementGate(context, threads, localShard, node);
-    admissionGate = new AdmissionGate(context, bootstrap, placementGate);
+    admissionGate = new AdmissionGate(context, bootstrap, members, placementGate);
+    localShard.setPollAction(admissionGate::checkMembers);
     store.setHandoverAction(localShard::handOverLeadership);
     settingsCheck =
         resources.push(

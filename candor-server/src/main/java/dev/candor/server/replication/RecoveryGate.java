@@ -193,7 +193,8 @@ final class RecoveryGate {
   }
 
   /**
-   * Lets a shard's only voter, which can get no report, take the bounds from its disk and memory.
+   * Lets a shard's only voter take the bounds from its disk and memory. Without that memory it needs
+   * the sets of its learners, which may have become voters since the disk was written.
    */
   synchronized void recoverAlone(LogBounds disk) {
     mayRecoverAlone = true;
@@ -426,6 +427,8 @@ final class RecoveryGate {
   private boolean hasAllReports() {
     return latestQuorum.isOnlyVoter()
         ? mayRecoverAlone
+            && (memory.getBounds() != null
+                || reports.keySet().containsAll(latestQuorum.learningPeerIds()))
         : latestQuorum.hasAllWitnesses(reports.keySet());
   }
 

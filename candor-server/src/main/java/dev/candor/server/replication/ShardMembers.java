@@ -7,7 +7,9 @@ import dev.candor.core.replication.Quorum;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
+import dev.candor.core.replication.ChangeRules;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ public final class ShardMembers {
   private final StoreIdentity identity;
   private final Replica ownEndpoints;
   private final ReplicaDirectory directory;
+  private final long versionAtStart;
   private volatile View view;
 
   /** Loads the stored set, and publishes it and each later one in {@code directory}. */
@@ -40,6 +43,7 @@ public final class ShardMembers {
     ReplicaSet configured =
         config.toReplicaSet(config.origin().shard()).withHistory(identity.getHistoryId(), 0);
     ReplicaSet set = Objects.requireNonNullElse(identity.findReplicas(), configured);
+    versionAtStart = set.version();
     view = createView(set);
     publishSet();
     if (!set.listAddresses().equals(configured.listAddresses())) {
@@ -70,6 +74,29 @@ public final class ShardMembers {
   /** Returns whether the shard has had a Raft leader, as far as this directory shows. */
   public boolean isStored() {
     return view.set.version() > 0;
+  }
+
+  /**
+   * Explains why this origin must not lead although it is its set's only voter, or returns null.
+   * The settings say nothing about a version that is from this run.
+   */
+  public @Nullable String findLaterVoters() {
+    View current = view;
+    ReplicaSet set = current.set;
+    Quorum quorum = current.quorum;
+    String evidence =
+        quorum.isVoter() && quorum.isOnlyVoter()
+            ? ChangeRules.findLaterVoters(
+                set,
+                directory.getHighestOwnVersion(),
+                set.version() == versionAtStart
+                    ? directory.listConfiguredSets().get(set.shard()).listAddresses()
+                    : List.of())
+            : null;
+    return evidence == null
+        ? null
+        : evidence
+            + ". If this directory is from before a change of the shard's replicas, start this origin on an empty one, with the current 'shards'. If no other replica exists, list only this origin in 'shards', and run 'candor store adopt --reset-replicas'";
   }
 
   View getView() {
