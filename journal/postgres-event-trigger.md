@@ -115,7 +115,7 @@ Only partitioned tables whose served columns the relation has are suspected, so 
 | Copy when the catalog shows DDL and no message has arrived by the next fence | Not built: the other changes of that time have been served by then |
 | Suspect every relation of a table whose columns were altered | Not built: SET DEFAULT beside writes would copy other tables |
 | 0.6.0's ancestry alone | A partition that is created, written and dropped copies every similar table, which `removalOfAWrittenPartitionCopiesOnlyItsTable` forbids |
-| Ancestry, except for the first description after the relation's own message | Chosen |
+| Ancestry, except for the first description after the relation's own message | Chosen at first, and [withdrawn](#no-exception-after-a-message) |
 
 The command IDs of 0.6.0 are not needed. Moves inside the creating transaction are never visible, so a column's row with the `xmin` of a system column's proves the parent.
 
@@ -123,3 +123,20 @@ Two histories leave the same stream and catalog: "attach with a message, write, 
 The first is routine, so the second stays unnoticed, although 0.6.0 copied for both. For a partition's first write of a session, followed at once by its removal, the choice is the opposite: similar tables are copied.
 
 `publishedTableThatIsAttachedAndWrittenWithoutEventTriggersCausesACopy` failed in both cases before. The main code gained about 190 lines and lost 55.
+
+## No exception after a message
+
+The exception above traded a right answer for fewer copies, and was weaker than 0.6.0. A third case of the same test, a partition that is moved without a message before its first write, failed. The exception is deleted, which removes 12 lines.
+
+The cost: if a partition is dropped before the origin has read its first write, every partitioned table with those columns is copied, as in 0.6.0. `removalOfAWrittenPartitionCopiesOnlyItsTable` now lets the origin read that write first.
+
+## An unwritten partition without a message
+
+This stays open. With `event_triggers = off`, a loaded table that is attached and dropped between two reads of the catalog leaves nothing in the stream or the catalog, so no rule can copy for it.
+The wrong states are only those between the two statements, so a fix need not notice it:
+
+| Option | Why it is not built |
+| --- | --- |
+| Copy whenever `CatalogWatch` reports an invalidation that no message explains | ANALYZE and any change of a schema cause one too, an explained one hides another, and the message arrives after the other changes have been served |
+| Refuse the partitioned tables from each invalidation to the next fence | Each autovacuum of a partition would refuse reads |
+| After an invalidation, store all transactions in one write, up to a fence that lies between two equal polls | Left to try. It delays changes by about two fences, and needs a bound for continual DDL, and for the replay after a reconnect, which has no polls |

@@ -221,14 +221,22 @@ class PostgresTriggerIT {
     assertThat(readNewLog()).containsPattern("trades.*needs a copy");
   }
 
-  /** The relation is published before and afterward, so only its catalog rows show the move. */
+  /**
+   * The relation is published before and afterward, so only its catalog rows show the move. Without
+   * {@code isWritten}, its first write follows a message that named another parent.
+   */
   @ParameterizedTest
-  @CsvSource({"movable, SELECT", "archive_$ID, ALTER TABLE archive DETACH PARTITION archive_$ID"})
+  @CsvSource({
+    "movable, SELECT, true",
+    "archive_$ID, ALTER TABLE archive DETACH PARTITION archive_$ID, true",
+    "archive_$ID, ALTER TABLE archive DETACH PARTITION archive_$ID, false"
+  })
   void publishedTableThatIsAttachedAndWrittenWithoutEventTriggersCausesACopy(
-      String relation, String removal) throws Exception {
+      String relation, String removal, boolean isWritten) throws Exception {
     assumeTrue(database.queryText("SELECT current_setting('event_triggers', true)") != null);
     executeAsApplication(
-        "CREATE TABLE archive_$ID PARTITION OF archive FOR VALUES IN ($ID); INSERT INTO archive VALUES ($ID, 'archived')");
+        "CREATE TABLE archive_$ID PARTITION OF archive FOR VALUES IN ($ID)"
+            + (isWritten ? "; INSERT INTO archive VALUES ($ID, 'archived')" : ""));
     awaitStream();
     String prefix = "RESET ROLE; SET event_triggers = off; SET ROLE application; ";
     executeUnobserved(
@@ -254,12 +262,9 @@ class PostgresTriggerIT {
   @Test
   void removalOfAWrittenPartitionCopiesOnlyItsTable() throws Exception {
     executeAsApplication("CREATE TABLE trades_$ID PARTITION OF trades FOR VALUES IN ($ID)");
+    executeAsApplication("INSERT INTO trades VALUES ($ID, 'known')");
     awaitStream();
-    executeUnobserved(
-        "INSERT INTO trades VALUES ($ID, 'known')",
-        "DROP TABLE trades_$ID; CREATE TABLE trades_$ID PARTITION OF trades FOR VALUES IN ($ID)",
-        "INSERT INTO trades VALUES ($ID, 'transient')",
-        "DROP TABLE trades_$ID");
+    executeUnobserved("UPDATE trades SET value = 'last' WHERE id = $ID", "DROP TABLE trades_$ID");
     assertThat(readNewLog()).containsPattern("trades.*needs a copy").doesNotContain("archive");
   }
 

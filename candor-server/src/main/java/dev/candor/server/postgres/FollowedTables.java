@@ -200,7 +200,6 @@ final class FollowedTables {
     applyOwnDdl(transaction);
     DdlMessage message = DdlMessage.parse(content);
     if (message != null) {
-      ancestry.applyMessage(message);
       for (FollowedTable table : listCandidates(message.tableOids())) {
         table.applyDdlMessage(message, transaction);
       }

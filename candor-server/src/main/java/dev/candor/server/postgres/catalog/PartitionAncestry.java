@@ -6,10 +6,8 @@ import dev.candor.server.postgres.sql.XidSnapshot;
 import dev.candor.server.postgres.wal.WalMessage;
 import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +49,6 @@ public final class PartitionAncestry {
   private final SqlConnection connection;
   private final LongSupplier clock;
   private final Map<Long, WalMessage.Relation> checkedByOid = new HashMap<>();
-
-  /** The relations that a message has attached since their last description. */
-  private final Set<Long> attachedOids = new HashSet<>();
 
   /** Read after the last poll, and therefore after the current transaction. */
   private final Map<Long, Link> linksByOid = new HashMap<>();
@@ -98,17 +93,13 @@ public final class PartitionAncestry {
     }
   }
 
-  public void applyMessage(DdlMessage message) {
-    if (message.rewriteReasons() == 0) {
-      attachedOids.addAll(message.relationOids());
-    }
-  }
-
-  /** Returns true for the first change under a description that no message explains. */
+  /**
+   * Returns true for the first change under a description. A message that attached the relation does
+   * not exempt it, since it may have been moved again without one.
+   */
   @SuppressWarnings("ReferenceEquality") // Each description is a new object.
   public boolean recordChange(WalMessage.Relation relation) {
-    return checkedByOid.put(relation.oid(), relation) != relation
-        && !attachedOids.remove(relation.oid());
+    return checkedByOid.put(relation.oid(), relation) != relation;
   }
 
   /**
