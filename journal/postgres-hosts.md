@@ -58,7 +58,7 @@ a switchover, the former primary's return as a standby, and a move to another sy
 ## What has no fix
 
 - A standby that connects to no listed host, or only ever under an ignored name, changes nothing that an origin can query. Every listed server answers the same whether or not it was promoted, so this is an [assumption](../docs/promises.md#assumptions). A test with a standby of an ignored standby showed it at `8db4822e`.
-- A standby with a listed one's name is counted once it has acknowledged WAL, normally within three fences, or after 1.1 s if that host is silent. Until then it looks like that one's dead connection.
+- A standby that looks like a restart of a listed one; see [below](#a-twin-of-a-listed-standby).
 - A cutover to an unlisted logical replica that leaves the old primary writable looks like an application that has stopped writing.
 
 ## Cost
@@ -133,3 +133,20 @@ Making every new connection provisional would need no memory. It lost because a 
 and the start time changes at each restart too. 0.6.0 did not notice it either. Distinct names, or distinct slots and endpoints, exclude it.
 
 The checkpoint has format 6. The main code gained about 210 lines and lost 15.
+
+## A twin of a listed standby
+
+A twin has a listed standby's name, and its slot or address. One of its three cases had a fix.
+
+**Beside the listed one: fixed.** The listed standby's acknowledgement proved a second standby only while the twin's connection still existed. A twin that one poll showed was forgotten, also if the listed host was silent.
+An ended connection is now kept until each older one with its name has acknowledged later WAL or ended too. `standbyWithTheSameAddressCountsAlthoughOnlyOnePollShowsIt` failed in both forms before.
+It costs one list, in memory only, and about 25 lines. A session that ends within that acknowledgement still forgets it.
+
+**In its absence: no fix.** In one run, the listed standby connects, and fails before its host's next answer. In the other, it stays disconnected, and the twin connects as briefly and is promoted.
+The primary shows the same rows, and the host has no receiver in either. Refusing both would stop a shard for good after a standby's failed start, against convergence. It would not be safe either, since a connection between two polls shows in no row.
+
+**In its place: no fix.** In one run, the listed standby restarts. In the other it stops, a copy of its disk starts behind its host, and the original is promoted. A copy has every identifier that a disk can hold, so all listed servers answer the same.
+
+The old primary keeps accepting writes in all of these, so they need a failover that does not stop it. They are part of the [assumption](../docs/promises.md#assumptions) of visible successors; 0.6.0 missed them too.
+
+**Not tried.** A standby with a permanent slot leaves that slot behind, even if no poll saw it. Counting each inactive physical slot would reveal it, but also every stopped WAL archiver, and no standby without a slot.

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which changes of a {@link ReplicaSet} a leader may propose, and when one voter may lead alone. */
+/**
+ * Decides which changes of a {@link ReplicaSet} a leader may propose, and when one voter may lead
+ * alone.
+ */
 public final class ChangeRules {
   private ChangeRules() {}
 
@@ -64,7 +67,10 @@ public final class ChangeRules {
     return configured.stream()
         .filter(address -> set.findByAddress(address) == null && !set.wasRemoved(address))
         .findFirst()
-        .map(address -> "'shards' lists %s, which this directory has never had as a replica".formatted(address))
+        .map(
+            address ->
+                "'shards' lists %s, which this directory has never had as a replica"
+                    .formatted(address))
         .orElse(null);
   }
 

@@ -122,7 +122,9 @@ public final class ReplicaAnnouncer {
    */
   private void remindReplicas(long nowNanos) {
     ReplicaSet set = ownSet.get();
-    if (set.version() > 1 && set.findByAddress(ownAddress) != null && nowNanos >= nextReminderNanos) {
+    if (set.version() > 1
+        && set.findByAddress(ownAddress) != null
+        && nowNanos >= nextReminderNanos) {
       nextReminderNanos = nowNanos + REMINDER_INTERVAL_NANOS;
       Stream.concat(
               set.listAddresses().stream(),

@@ -30,7 +30,11 @@ final class AdmissionGate implements ShardStore.Listener {
   private boolean isStarted;
   private volatile @Nullable String laterVoters;
 
-  AdmissionGate(NodeContext context, StoreBootstrap bootstrap, ShardMembers members, ShardStore.Listener next) {
+  AdmissionGate(
+      NodeContext context,
+      StoreBootstrap bootstrap,
+      ShardMembers members,
+      ShardStore.Listener next) {
     this.members = members;
     this.next = next;
     this.bootstrap = bootstrap;

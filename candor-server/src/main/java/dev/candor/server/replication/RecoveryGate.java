@@ -193,8 +193,8 @@ final class RecoveryGate {
   }
 
   /**
-   * Lets a shard's only voter take the bounds from its disk and memory. Without that memory it needs
-   * the sets of its learners, which may have become voters since the disk was written.
+   * Lets a shard's only voter take the bounds from its disk and memory. Without that memory it
+   * needs the sets of its learners, which may have become voters since the disk was written.
    */
   synchronized void recoverAlone(LogBounds disk) {
     mayRecoverAlone = true;

@@ -94,8 +94,8 @@ public final class PartitionAncestry {
   }
 
   /**
-   * Returns true for the first change under a description. A message that attached the relation does
-   * not exempt it, since it may have been moved again without one.
+   * Returns true for the first change under a description. A message that attached the relation
+   * does not exempt it, since it may have been moved again without one.
    */
   @SuppressWarnings("ReferenceEquality") // Each description is a new object.
   public boolean recordChange(WalMessage.Relation relation) {

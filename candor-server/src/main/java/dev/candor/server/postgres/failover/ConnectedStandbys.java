@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,12 @@ final class ConnectedStandbys {
   }
 
   private record Connection(
-      WalSender sender, long firstSeenNanos, long firstSeenLsn, @Nullable Census census) {}
+      WalSender sender, long firstSeenNanos, long firstSeenLsn, @Nullable Census census) {
+    /** A standby never returns to a connection once it has opened a later one. */
+    boolean hasOutlasted(Connection later) {
+      return sender.writeLsn() > later.firstSeenLsn;
+    }
+  }
 
   private final ServerState primary;
   private final Map<String, Integer> countsByName = new TreeMap<>();
@@ -51,6 +57,9 @@ final class ConnectedStandbys {
   private Map<String, Members.ListedStandby> standbysByHost;
   private Map<String, Connection> connectionsById = Map.of();
   private List<WalSender> senders = List.of();
+
+  /** The ended connections that an older one, which still exists, may yet prove to be others. */
+  private final List<Connection> endedConnections = new ArrayList<>();
 
   /** The last result of {@link #listUnlistedNames}, which runs for each transaction. */
   private Map.@Nullable Entry<ListedHosts, List<String>> cachedNames;
@@ -90,7 +99,13 @@ final class ConnectedStandbys {
           sender.connectionId(),
           new Connection(sender, previous.firstSeenNanos, previous.firstSeenLsn, census));
     }
+    connectionsById.values().stream()
+        .filter(connection -> !current.containsKey(connection.sender.connectionId()))
+        .forEach(endedConnections::add);
     connectionsById = current;
+    endedConnections.forEach(this::countOlderStandbys);
+    endedConnections.removeIf(
+        ended -> streamOlder(ended).allMatch(older -> older.hasOutlasted(ended)));
     current.values().forEach(this::countStandbys);
     provisionalCountsById.forEach(
         (connectionId, provisional) -> {
@@ -207,21 +222,25 @@ final class ConnectedStandbys {
     return census != null && census.silentHostCount == 0 && sender.writeLsn() > census.lsn;
   }
 
+  private Stream<Connection> streamOlder(Connection connection) {
+    return connectionsById.values().stream()
+        .filter(
+            other ->
+                other.sender.name().equals(connection.sender.name())
+                    && other.firstSeenNanos < connection.firstSeenNanos
+                    && other.sender.startMicros() < connection.sender.startMicros());
+  }
+
+  private void countOlderStandbys(Connection connection) {
+    long count = streamOlder(connection).filter(older -> older.hasOutlasted(connection)).count();
+    countsByName.merge(connection.sender.name(), 1 + (int) count, Math::max);
+  }
+
   /** Records how many standbys with its name {@code connection} proves. */
   private void countStandbys(Connection connection) {
     WalSender sender = connection.sender;
     Census census = connection.census;
-    // A standby never returns to a connection once it has opened a later one.
-    long olderCount =
-        connectionsById.values().stream()
-            .filter(
-                other ->
-                    other.sender.name().equals(sender.name())
-                        && other.firstSeenNanos < connection.firstSeenNanos
-                        && other.sender.startMicros() < sender.startMicros()
-                        && other.sender.writeLsn() > connection.firstSeenLsn)
-            .count();
-    countsByName.merge(sender.name(), 1 + (int) olderCount, Math::max);
+    countOlderStandbys(connection);
     if (census == null || sender.writeLsn() <= census.lsn) {
       return;
     }

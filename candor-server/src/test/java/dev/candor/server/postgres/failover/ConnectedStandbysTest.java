@@ -259,6 +259,32 @@ class ConnectedStandbysTest {
     assertThat(pollStandbys(2)).containsExactly("a");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyWithTheSameAddressCountsAlthoughOnlyOnePollShowsIt(boolean isHostSilent) {
+    connectListedStandby();
+    if (isHostSilent) {
+      silentHosts.add("host");
+    }
+    connectSender("2", "a");
+    pollStandbys(1);
+    sendersById.remove("2");
+    silentHosts.clear();
+    assertThat(pollStandbys(1)).containsExactly("a");
+  }
+
+  @Test
+  void briefConnectionsBesideADeadOneAreOneStandby() {
+    connectListedStandby();
+    frozenIds.add("1");
+    for (String connectionId : List.of("2", "3")) {
+      connectSender(connectionId, "a");
+      pollStandbys(1);
+      sendersById.remove(connectionId);
+      assertThat(pollStandbys(1)).isEmpty();
+    }
+  }
+
   @Test
   void hostThatLeadsToAStandbyWithAnotherEndpointAndSlotNoLongerListsTheFirst() {
     connectListedStandby("first");
