@@ -29,15 +29,13 @@ All changes of a tick are applied once, at the end of its commit, under the tick
 
 ## Cost
 
-`PostgresCollectionsBenchmark`: one book with `limit: 50`, 10,000 changes a second, a single copy and one edge, one run each, on a machine at a load of 80 to 110 on 32 cores.
-Half of the changes reprice rows anywhere, and half add and remove the best ones. The CPU time is the whole origin's. The database runs nothing new.
+[The manual](../docs/performance.md#collections) has the figures of three alternating runs. Half of the changes reprice rows anywhere, and half add and remove the best ones. The CPU time is the whole origin's.
 
-| Rows | Origin CPU a change: without; with | COMMIT until a poll shows it, p50 and p99 in ms: a row; the book |
-| --- | --- | --- |
-| 100,000 | 53; 104 us | 13, 24; 31, 53 |
-| 1,000,000 | 51; 131 us | 14, 25; 32, 56 |
-
-Ten times the rows cost a quarter more. A row's new value is pushed, and a book's is requested, after its owner has waited for a push that does not come. The stale window itself was not measured; it is that of the same delta.
+- A first benchmark polled in a closed loop, and found a book visible after 31 ms and a row after 13. That was not the window: a hot book is a miss at each tick, and a poll that waits for its fill delays the next one.
+  Polls every millisecond, whatever is outstanding, show the same window for both keys in all six runs, within 1.4 ms.
+- The collection does lengthen the window of the whole shard, by 1.5 to 9 ms at the median, and its p99 was higher in five of six pairs. The worst run had 116 ms; it was not traced.
+- In one profile, the commit thread was 41% busy, and the index was 69% of its samples: 19% parses the rows' JSON and sort keys, 16% reads the store, and 14% decodes and encodes nodes. No part was large enough to replace.
+- Ten times the rows cost 79 to 90 against 109 to 115 us. The work grows with the tree's depth, and a tick's random changes share fewer inner nodes; these two were not measured apart.
 
 ## Not built
 

@@ -13,11 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs routine work beside a large table, and prints the refusals of the changed table and of
- * another one. It runs only when named (docs/postgres.md).
+ * another one, and when the change is visible. It runs only when named (docs/postgres.md).
  */
 class PostgresDdlBenchmark {
   private static final int ROW_COUNT = Integer.getInteger("postgres.rows", 2_000_000);
-  private static final int UPDATE_ROW_COUNT = 300_000;
   private static final String SCHEMA =
       PostgresCluster.ITEM_SCHEMA
           + """
@@ -70,15 +69,18 @@ class PostgresDdlBenchmark {
             "CREATE TABLE trades_3 PARTITION OF trades FOR VALUES IN (3)",
             "SELECT pg_sleep(2)",
             "ALTER TABLE trades_3 REPLICA IDENTITY FULL");
-        for (int index = 0; index < 3; index++) {
+        for (int rowCount : List.of(47_000, 47_000, 47_000, 47_000, 470_000, 470_000, 470_000)) {
           measureAction(
-              "UPDATE of " + UPDATE_ROW_COUNT + " rows",
+              "UPDATE of " + rowCount + " rows",
               "items",
-              "UPDATE items SET value = repeat(md5(random()::text), 4) WHERE id <= "
-                  + UPDATE_ROW_COUNT);
+              "UPDATE items SET value = repeat(md5(random()::text), 4) WHERE id <= " + rowCount);
         }
         measureAction(
             "ADD COLUMN on " + ROW_COUNT + " rows", "items", "ALTER TABLE items ADD note text");
+        measureAction(
+            "TRUNCATE of " + ROW_COUNT + " rows",
+            "items",
+            "TRUNCATE items; INSERT INTO items VALUES (1)");
       }
     }
   }
@@ -88,19 +90,25 @@ class PostgresDdlBenchmark {
       isMeasuring = true;
       Future<String> own = threads.submit(() -> measureReads("/" + table + "/1"));
       Future<String> other = threads.submit(() -> measureReads("/balances/1"));
+      long visibleNanos;
       try {
         for (String transaction : transactions) {
           database.execute(transaction);
         }
+        long commitNanos = System.nanoTime();
+        String expectedBody =
+            database.queryText("SELECT row_to_json(%1$s) FROM %1$s WHERE id = 1".formatted(table));
+        cluster.assertFresh("/" + table + "/1", expectedBody);
+        visibleNanos = System.nanoTime() - commitNanos;
         Thread.sleep(Duration.ofSeconds(2));
         cluster.awaitAllTables();
-        cluster.assertFresh(
-            "/" + table + "/1",
-            database.queryText("SELECT row_to_json(%1$s) FROM %1$s WHERE id = 1".formatted(table)));
+        cluster.assertFresh("/" + table + "/1", expectedBody);
       } finally {
         isMeasuring = false;
       }
-      System.out.printf("%s: its table %s; another %s%n", label, own.get(), other.get());
+      System.out.printf(
+          "%s: visible after %d ms; its table %s; another %s%n",
+          label, visibleNanos / 1_000_000, own.get(), other.get());
     }
   }
 
