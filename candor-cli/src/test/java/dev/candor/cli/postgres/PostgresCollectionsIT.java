@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.client.CandorClient;
@@ -11,8 +13,13 @@ import dev.candor.client.CandorException;
 import dev.candor.client.Entry;
 import dev.candor.client.Snapshot;
 import dev.candor.client.Version;
+import dev.candor.client.VersionVector;
 import dev.candor.client.Watch;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -62,6 +69,7 @@ class PostgresCollectionsIT {
           - {table: fills, key: "/fills/{id}"}
       routes:
         - {path: "/lists/*", access: public, collection: true}
+        - {path: "/pages/**", access: public, upstream: "http://127.0.0.1:$PORT"}
       """;
 
   private static final List<String> WATCHED_KEYS =
@@ -78,6 +86,7 @@ class PostgresCollectionsIT {
 
   private static PostgresServer server;
   private static TestDatabase database;
+  private static HttpServer application;
   private static Path config;
   private static PostgresCluster cluster;
 
@@ -87,13 +96,19 @@ class PostgresCollectionsIT {
     server = new PostgresServer();
     database = server.createDatabase("collections");
     database.execute(SCHEMA + "; ALTER TABLE notes REPLICA IDENTITY FULL");
-    config = PostgresCluster.writeConfig(directory, List.of(database), "postgres", SETTINGS);
+    application = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    application.createContext("/pages/portfolio", PostgresCollectionsIT::renderPortfolio);
+    application.start();
+    String settings =
+        SETTINGS.replace("$PORT", Integer.toString(application.getAddress().getPort()));
+    config = PostgresCluster.writeConfig(directory, List.of(database), "postgres", settings);
     cluster = PostgresCluster.start(config, 1, 1, "--replicas=3");
   }
 
   @AfterAll
   static void stopCluster() {
     cluster.close();
+    application.stop(0);
     server.close();
   }
 
@@ -155,6 +170,22 @@ class PostgresCollectionsIT {
   }
 
   @Test
+  void cachedPageThatNamesAnEmptyCollectionShowsItsFirstRow() throws Exception {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        cluster
+                            .awaitBody("/pages/portfolio", "[]")
+                            .headers()
+                            .allValues("Cache-Status"))
+                    .anyMatch(status -> status.contains("hit")));
+    database.execute("INSERT INTO notes VALUES (100, 'portfolio', NULL)");
+    cluster.assertFresh("/pages/portfolio", "[{\"rank\":null}]");
+  }
+
+  @Test
   void badRowOrSettingRefusesOnlyItsCollectionAndANewTypeChangesTheOrder() throws Exception {
     database.execute(
         "INSERT INTO notes VALUES (1, 'a', '10'), (2, 'a', '9'); INSERT INTO notes VALUES (3, 'b', '1', repeat('x', 1100000))");
@@ -201,7 +232,7 @@ class PostgresCollectionsIT {
     long copyCount = cluster.getCounter("table_copies");
     database.execute("TRUNCATE bids");
     cluster.awaitBody("/bid-ends/first", "[]");
-    assertThat(cluster.getCounter("table_copies")).isGreaterThan(copyCount);
+    assertThat(cluster.getCounter("table_copies")).isEqualTo(copyCount);
   }
 
   @Test
@@ -219,6 +250,23 @@ class PostgresCollectionsIT {
           .hasMessageContaining("key /books/A is a collection");
       session.delete("/lists/a/1");
       assertThat(session.get("/lists/a").getText()).isEqualTo("[]");
+    }
+  }
+
+  private static void renderPortfolio(HttpExchange exchange) throws IOException {
+    try (exchange;
+        CandorClient client = cluster.buildClient().build()) {
+      Snapshot snapshot =
+          client
+              .openSession(
+                  VersionVector.parse(exchange.getRequestHeaders().getFirst("Candor-After")))
+              .getSnapshot(List.of("/topics/portfolio"));
+      byte[] body = snapshot.entries().getFirst().getText().getBytes(StandardCharsets.UTF_8);
+      exchange.getResponseHeaders().set("Candor-Inputs", snapshot.inputs());
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    } catch (CandorException e) {
+      throw new IOException(e);
     }
   }
 

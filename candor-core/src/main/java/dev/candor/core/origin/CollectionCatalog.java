@@ -5,6 +5,7 @@ import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,13 @@ public final class CollectionCatalog {
 
     /** The number of withheld members whose collection is unknown. */
     long unknownMemberCount;
+
+    /**
+     * Whether it has only the members since a {@link Truncation}, and is read instead of an earlier
+     * index of the same definition. That one still has every record, in case the truncation is
+     * replaced. A version without truncations drops a successor as a repeated definition.
+     */
+    boolean isSuccessor;
 
     Index(long id, CollectionDefinition definition) {
       this.id = id;
@@ -96,7 +104,12 @@ public final class CollectionCatalog {
       WireReader reader = new WireReader(encoded);
       catalog.nextId = reader.readVarLong();
       catalog.droppedIds.addAll(reader.readList(WireReader::readVarLong));
-      catalog.indexes.addAll(reader.readList(CollectionCatalog::decodeIndex));
+      for (Index index : reader.readList(CollectionCatalog::decodeIndex)) {
+        for (Index earlier : catalog.indexes) {
+          index.isSuccessor |= earlier.definition.equals(index.definition);
+        }
+        catalog.indexes.add(index);
+      }
     }
     return catalog;
   }
@@ -105,6 +118,7 @@ public final class CollectionCatalog {
   public boolean hasDefinitions(Source source, List<CollectionDefinition> definitions) {
     List<CollectionDefinition> own =
         indexes.stream()
+            .filter(index -> !index.isSuccessor)
             .map(index -> index.definition)
             .filter(definition -> Source.of(definition) == source)
             .toList();
@@ -117,11 +131,22 @@ public final class CollectionCatalog {
         || indexes.stream().anyMatch(index -> index.lastIndexedKey != null);
   }
 
-  /** Returns the index of the collection {@code key}, or null if that is no collection. */
+  /** Returns the index from which {@code key} is read, or null if that is no collection. */
   @Nullable Index findIndex(String key) {
     for (int position = 0; position < indexes.size(); position++) {
-      if (indexes.get(position).definition.keys().matches(key)) {
-        return indexes.get(position);
+      Index index = indexes.get(position);
+      if (index.definition.keys().matches(key)) {
+        return Objects.requireNonNullElse(findSuccessor(index), index);
+      }
+    }
+    return null;
+  }
+
+  @Nullable Index findSuccessor(Index index) {
+    for (int position = 0; position < indexes.size(); position++) {
+      Index other = indexes.get(position);
+      if (other.isSuccessor && other.definition.equals(index.definition)) {
+        return other;
       }
     }
     return null;

@@ -53,12 +53,12 @@ final class CollectionWriter {
     List<WildcardPattern> removedKeys = new ArrayList<>();
     for (Index index : List.copyOf(catalog.indexes)) {
       if (CollectionCatalog.Source.of(index.definition) == source
-          && !added.remove(index.definition)) {
-        catalog.indexes.remove(index);
-        catalog.droppedIds.add(index.id);
+          && !definitions.contains(index.definition)) {
+        dropIndex(index);
         removedKeys.add(index.definition.keys());
         invalidateCollections(index);
       }
+      added.remove(index.definition);
     }
     for (CollectionDefinition definition : added) {
       Index index = new Index(catalog.nextId++, definition);
@@ -71,18 +71,54 @@ final class CollectionWriter {
     return removedKeys;
   }
 
-  /** Invalidates the collections whose members are withheld or released by {@code pattern}. */
-  void invalidateMembers(WildcardPattern pattern) {
-    for (Index index : catalog.indexes) {
-      if (index.definition.members().overlaps(pattern)) {
+  /**
+   * Invalidates the collections whose members {@code rule} concerns. Those of exactly its pattern
+   * have an empty successor afterward if it is a truncation, and otherwise none.
+   */
+  void applyRule(WithheldKeys.Rule rule) {
+    for (Index index : List.copyOf(catalog.indexes)) {
+      if (index.definition.members().overlaps(rule.pattern())) {
         invalidateCollections(index);
+      }
+      if (!index.definition.members().equals(rule.pattern())) {
+        continue;
+      }
+      if (index.isSuccessor) {
+        dropIndex(index);
+      } else if (rule.truncationTick() > 0) {
+        Index successor = new Index(catalog.nextId++, index.definition);
+        successor.isSuccessor = true;
+        successor.lastIndexedKey = null;
+        catalog.indexes.add(successor);
+        isCatalogChanged = true;
       }
     }
   }
 
-  /** Applies the last change of each key. Changed collections get {@code lastVersion}. */
-  void finish(CommitChanges changes, Version lastVersion) {
+  /** Replaces each index of {@code pattern} by its successor, and serves those that have none. */
+  void endTruncation(WildcardPattern pattern, long tick) {
+    for (Index index : List.copyOf(catalog.indexes)) {
+      Index successor = catalog.findSuccessor(index);
+      if (successor == null && index.definition.members().overlaps(pattern)) {
+        index.tick = tick;
+        isCatalogChanged = true;
+        invalidateCollections(index);
+      } else if (!index.isSuccessor && index.definition.members().equals(pattern)) {
+        dropIndex(index);
+      }
+    }
     for (Index index : catalog.indexes) {
+      index.isSuccessor &= !index.definition.members().equals(pattern);
+    }
+  }
+
+  /** Applies the last change of each key. Changed collections get {@code lastVersion}. */
+  void finish(CommitChanges changes, Version lastVersion, WithheldKeys withheldKeys) {
+    for (Index index : catalog.indexes) {
+      long lowestTick =
+          index.isSuccessor
+              ? withheldKeys.getOwnRule(index.definition.members()).truncationTick()
+              : 0;
       String previousRefusal = index.findRefusal();
       // The store has the members as they were before this commit, so this must come first.
       if (isStepDue && index.lastIndexedKey != null && remainingStepWeight > 0) {
@@ -90,7 +126,7 @@ final class CollectionWriter {
       }
       for (int position = 0; position < changes.size(); position++) {
         if (changes.isVisible(position)) {
-          applyChange(index, changes, position);
+          applyChange(index, lowestTick, changes, position);
         }
       }
       if (!Objects.equals(previousRefusal, index.findRefusal())) {
@@ -107,10 +143,11 @@ final class CollectionWriter {
     }
   }
 
-  private void applyChange(Index index, CommitChanges changes, int position) {
+  /** {@code index} has no record whose tick is below {@code lowestTick}. */
+  private void applyChange(Index index, long lowestTick, CommitChanges changes, int position) {
     String key = changes.getKey(position);
     if (index.definition.members().matches(key) && index.isIndexed(key)) {
-      StoredRecord previous = StoredRecord.find(view, key);
+      StoredRecord previous = StoredRecord.findSince(view, key, lowestTick);
       replaceMember(
           index, previous == null ? null : previous.content(), changes.getChange(position));
     } else if (index.definition.keys().matches(key)) {
@@ -201,6 +238,12 @@ final class CollectionWriter {
     if (remainingStepWeight > 0) {
       catalog.droppedIds.removeFirst();
     }
+  }
+
+  private void dropIndex(Index index) {
+    catalog.indexes.remove(index);
+    catalog.droppedIds.add(index.id);
+    isCatalogChanged = true;
   }
 
   private void invalidateCollections(Index index) {

@@ -56,7 +56,9 @@ final class RecordWriter {
 
   @Nullable Version findVersion(String key) {
     KeyRecord current = findRecord(key);
-    return current == null ? null : current.toVersion(shard, metadata.minimumTick);
+    return current == null || isTruncated(key, current)
+        ? null
+        : current.toVersion(shard, metadata.minimumTick);
   }
 
   /** Returns whether there is a key ID for each key that {@code requested} creates. */
@@ -96,8 +98,12 @@ final class RecordWriter {
   void apply(ChangeBatch batch, Version version) {
     int firstIndex = changes.size();
     changes.append(batch, version);
+    boolean isSweep = Truncation.isSweep(batch);
     for (int index = firstIndex; index < changes.size(); index++) {
       String key = changes.getKey(index);
+      if (isSweep && !isTruncated(key, findRecord(key))) {
+        continue;
+      }
       boolean isClientKey = key.startsWith("/") && !Keys.isReserved(key);
       if (isClientKey || !applyControlChange(batch.get(index - firstIndex), index)) {
         applyRecordChange(index);
@@ -112,7 +118,7 @@ final class RecordWriter {
   int[] finish() {
     purgeBuckets.values().forEach(bucket -> bucket.save(mutations));
     if (changes.size() > 0) {
-      collections.finish(changes, changes.getVersion(changes.size() - 1));
+      collections.finish(changes, changes.getVersion(changes.size() - 1), withheldKeys);
     }
     int[] changedIds = keyIds.finish();
     changes.putRecords(mutations, TRAILING_BYTES + Integer.BYTES * changedIds.length);
@@ -132,12 +138,18 @@ final class RecordWriter {
     return changes;
   }
 
-  /** Applies a withholding, definitions or a purge. Returns false for any other change. */
+  /** Applies a rule, definitions or a purge. Returns false for any other change. */
   private boolean applyControlChange(Change change, int index) {
     Version version = changes.getVersion(index);
     WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
+    rule = rule == null ? Truncation.parseStart(change, version.tick()) : rule;
     if (rule != null) {
       applyRule(rule);
+      return true;
+    }
+    WildcardPattern sweptPattern = Truncation.parseEnd(change);
+    if (sweptPattern != null) {
+      endTruncation(withheldKeys.getOwnRule(sweptPattern), version.tick());
       return true;
     }
     CollectionCatalog.Source source = CollectionCatalog.parseSource(change.key());
@@ -147,7 +159,8 @@ final class RecordWriter {
       for (WildcardPattern keys :
           collections.replaceDefinitions(source, definitions, version.tick())) {
         // The keys are ordinary again, and their versions must not precede the collections'.
-        setRule(new WithheldKeys.Rule(keys, version.tick(), withheldKeys.findReason(keys)));
+        setRule(
+            new WithheldKeys.Rule(keys, version.tick(), withheldKeys.getOwnRule(keys).reason()));
         keyIds.invalidatePrefix(keys.getPrefix());
       }
       return true;
@@ -192,6 +205,9 @@ final class RecordWriter {
     }
     if (keyId == KeyIndex.ABSENT) {
       keyId = keyIds.createKey(StoreKeys.forRecord(key));
+    } else if (withheldKeys.getTruncationTick(key) > 0) {
+      // A truncated record is cached as an absent key.
+      keyIds.invalidateId(StoreKeys.computeAbsentId(key));
     }
     if (keyId != indexedId) {
       lookups.put(index, keyId);
@@ -206,21 +222,35 @@ final class RecordWriter {
   }
 
   private void applyRule(WithheldKeys.Rule rule) {
-    byte[] previousReason = withheldKeys.findReason(rule.pattern());
-    if (Arrays.equals(previousReason, rule.reason())) {
+    WithheldKeys.Rule previous = withheldKeys.getOwnRule(rule.pattern());
+    if (Arrays.equals(previous.reason(), rule.reason())) {
       return;
     }
     setRule(rule);
-    if (previousReason == null) {
+    if (!previous.isWithholding()) {
       keyIds.invalidatePrefix(rule.pattern().getPrefix());
     }
+  }
+
+  /** The release keeps the tick of {@code rule}, so no row's version changes. */
+  private void endTruncation(WithheldKeys.Rule rule, long tick) {
+    if (rule.truncationTick() > 0) {
+      withheldKeys =
+          withheldKeys.withRule(new WithheldKeys.Rule(rule.pattern(), rule.tick(), null));
+      withheldKeys.save(mutations);
+      collections.endTruncation(rule.pattern(), tick);
+    }
+  }
+
+  private boolean isTruncated(String key, @Nullable KeyRecord record) {
+    return record != null && record.tick() < withheldKeys.getTruncationTick(key);
   }
 
   private void setRule(WithheldKeys.Rule rule) {
     withheldKeys = withheldKeys.withRule(rule);
     withheldKeys.save(mutations);
     keyIds.invalidateAbsentKeys();
-    collections.invalidateMembers(rule.pattern());
+    collections.applyRule(rule);
   }
 
   /**

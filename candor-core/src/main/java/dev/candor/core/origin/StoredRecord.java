@@ -9,8 +9,20 @@ import org.jspecify.annotations.Nullable;
 /** A key as the store holds it, for a source that compares the store with its own data. */
 public record StoredRecord(int keyId, Change content) {
   public static @Nullable StoredRecord find(StoreView view, String key) {
+    return findSince(view, key, 0);
+  }
+
+  /** As {@link #find}, but null for a record that a {@link Truncation} hides. */
+  public static @Nullable StoredRecord findUntruncated(StoreView view, String key) {
+    return findSince(view, key, WithheldKeys.load(view).getTruncationTick(key));
+  }
+
+  /** Returns the record of {@code key} unless its tick is below {@code lowestTick}. */
+  static @Nullable StoredRecord findSince(StoreView view, String key, long lowestTick) {
     byte[] encoded = view.get(StoreKeys.forRecord(key));
-    return encoded == null ? null : decode(key, encoded);
+    return encoded == null || KeyRecord.decode(new WireReader(encoded)).tick() < lowestTick
+        ? null
+        : decode(key, encoded);
   }
 
   /**

@@ -92,6 +92,9 @@ record VersionReader(
     }
     WireReader reader = new WireReader(encoded);
     KeyRecord header = KeyRecord.decode(reader);
+    if (header.tick() < entry.getWithheldKeys().getTruncationTick(key)) {
+      return readAbsentKey(entry, key, lowestTick, null, currentThrough);
+    }
     Value value =
         new Value(
             header.toVersion(shard, lowestTick),
@@ -109,7 +112,10 @@ record VersionReader(
     if (memberRule != null && memberRule.reason() != null) {
       return createMarker(key, lowestTick, memberRule.reason(), currentThrough);
     }
-    String refusal = index.findRefusal();
+    String refusal =
+        !index.isSuccessor && entry.getWithheldKeys().hasTruncation(index.definition.members())
+            ? "the collection is new or changed, and truncated rows are still being deleted"
+            : index.findRefusal();
     if (refusal != null) {
       return createMarker(
           key, lowestTick, refusal.getBytes(StandardCharsets.UTF_8), currentThrough);

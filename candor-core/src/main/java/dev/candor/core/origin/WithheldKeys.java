@@ -5,6 +5,7 @@ import dev.candor.core.fill.Value;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While a pattern is withheld, each of its keys reads as a {@linkplain Value#isWithheld marker}.
  * After the release, its versions are raised to the release's tick, so none precedes the marker.
+ * The rule of a {@link Truncation} raises versions likewise, and withholds nothing.
  */
 public final class WithheldKeys {
   /** No key that a client can name has this prefix. */
@@ -23,13 +25,32 @@ public final class WithheldKeys {
 
   private static final WithheldKeys NONE = new WithheldKeys(List.of());
 
-  /** The state of {@code pattern} since {@code tick}. {@code reason} is null after a release. */
-  record Rule(WildcardPattern pattern, long tick, byte @Nullable [] reason) {}
+  /**
+   * The state of {@code pattern} since {@code tick}.
+   *
+   * @param reason null after a release
+   * @param truncationTick the records of lower ticks read as absent; 0 without a {@link Truncation}
+   */
+  record Rule(WildcardPattern pattern, long tick, byte @Nullable [] reason, long truncationTick) {
+    Rule(WildcardPattern pattern, long tick, byte @Nullable [] reason) {
+      this(pattern, tick, reason, Truncation.parseTick(reason));
+    }
+
+    boolean isWithholding() {
+      return reason != null && truncationTick == 0;
+    }
+  }
 
   private final List<Rule> rules;
+  private final List<Rule> truncations = new ArrayList<>();
 
   private WithheldKeys(List<Rule> rules) {
     this.rules = rules;
+    for (Rule rule : rules) {
+      if (rule.truncationTick > 0) {
+        truncations.add(rule);
+      }
+    }
   }
 
   /** Returns the change that refuses the keys of {@code pattern}; clients see {@code reason}. */
@@ -89,18 +110,34 @@ public final class WithheldKeys {
             .toList());
   }
 
-  /** Returns why {@code pattern} is withheld, or null if it is served. */
-  byte @Nullable [] findReason(WildcardPattern pattern) {
+  /** Returns the rule of exactly {@code pattern}, or a release at tick 0 if it has none. */
+  Rule getOwnRule(WildcardPattern pattern) {
     for (Rule rule : rules) {
       if (rule.pattern.equals(pattern)) {
-        return rule.reason;
+        return rule;
       }
     }
-    return null;
+    return new Rule(pattern, 0, null);
+  }
+
+  /** Returns the tick below which the records of {@code key} are truncated, or 0. */
+  long getTruncationTick(String key) {
+    long tick = 0;
+    for (int index = 0; index < truncations.size(); index++) {
+      Rule rule = truncations.get(index);
+      tick = rule.pattern.matches(key) ? Math.max(tick, rule.truncationTick) : tick;
+    }
+    return tick;
+  }
+
+  /** Returns whether any key of {@code keys} can have a truncated record. */
+  boolean hasTruncation(WildcardPattern keys) {
+    return truncations.stream().anyMatch(rule -> keys.overlaps(rule.pattern));
   }
 
   /**
-   * Returns the latest tick of the rules that match {@code key}, with the reason of any of them.
+   * Returns the latest tick of the rules that match {@code key}, with the reason of any withholding
+   * among them.
    */
   @Nullable Rule findRule(String key) {
     return rules.isEmpty() ? null : combineRules(pattern -> pattern.matches(key));
@@ -112,17 +149,21 @@ public final class WithheldKeys {
   }
 
   private @Nullable Rule combineRules(Predicate<WildcardPattern> filter) {
-    Rule latest = null;
+    Rule combined = null;
     for (int index = 0; index < rules.size(); index++) {
       Rule rule = rules.get(index);
       if (filter.test(rule.pattern)) {
-        if (rule.reason != null) {
-          return latest == null ? rule : new Rule(rule.pattern, latest.tick, rule.reason);
+        byte[] reason = rule.isWithholding() ? rule.reason : null;
+        if (combined == null) {
+          combined = rule.truncationTick == 0 ? rule : new Rule(rule.pattern, rule.tick, null, 0);
+        } else {
+          long tick = Math.max(combined.tick, rule.tick);
+          combined =
+              new Rule(rule.pattern, tick, combined.reason == null ? reason : combined.reason, 0);
         }
-        latest = latest == null ? rule : latest;
       }
     }
-    return latest;
+    return combined;
   }
 
   boolean isWithheld(String key) {

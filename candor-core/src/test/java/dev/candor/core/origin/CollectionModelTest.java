@@ -102,6 +102,95 @@ class CollectionModelTest {
         .scan(new byte[] {'x'}, new byte[] {'y'}, (key, _) -> assertThat(key).isNull());
   }
 
+  /**
+   * Sweeps name keys that have been written since. A truncation ends after its sweeps, or another
+   * truncation, a withholding or a release replaces it.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void truncationHidesOnlyTheRowsOfEarlierTicks(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Map<Integer, Row> truncatedRows = new HashMap<>();
+    Map<String, String> previousBodies = new HashMap<>();
+    int limit = 7;
+    boolean isTruncated = false;
+    boolean hasSuccessor = false;
+    int endCount = 0;
+    commitChanges(List.of(createDefinition(limit)));
+    for (int step = 0; step < 400; step++) {
+      List<Change> changes = new ArrayList<>();
+      boolean isTableWithheld = false;
+      int action = random.nextInt(40);
+      if (action < 2) {
+        truncatedRows.putAll(rows);
+        rows.clear();
+        isTruncated = hasSuccessor = true;
+      } else if (action < 4 && isTruncated) {
+        rows.putAll(truncatedRows);
+        truncatedRows.clear();
+        isTruncated = false;
+        isTableWithheld = action == 2;
+        changes.add(
+            isTableWithheld
+                ? WithheldKeys.createWithholding("/orders/*", "copying")
+                : WithheldKeys.createRelease("/orders/*"));
+      } else if (action == 4) {
+        hasSuccessor = false;
+        changes.add(createDefinition(++limit));
+      } else if (isTruncated && truncatedRows.isEmpty()) {
+        isTruncated = false;
+        endCount++;
+        changes.add(Truncation.createEnd("/orders/*"));
+      } else if (catalog.hasWork()) {
+        changes.add(createDefinition(limit));
+      }
+      for (int count = random.nextInt(step % 2 == 0 ? 3 : 30); count > 0; count--) {
+        int id = random.nextInt(100);
+        truncatedRows.remove(id);
+        changes.add(changeRow(id, random, 15));
+      }
+      if (action < 2) {
+        changes.add(Truncation.createStart("/orders/*"));
+      }
+      List<Integer> sweptIds = random.ints(step % 3 * 25L, 0, 100).boxed().toList();
+      sweptIds.forEach(truncatedRows::remove);
+      commitRequests(
+          List.of(
+              changes,
+              Truncation.createSweep(sweptIds.stream().map(id -> "/orders/" + id).toList())));
+
+      Map<String, String> bodies = new HashMap<>();
+      boolean isRefused =
+          isTableWithheld
+              || (isTruncated && !hasSuccessor)
+              || rows.values().stream().anyMatch(row -> row.symbol == null);
+      for (String book : BOOKS) {
+        bodies.put(book, isRefused ? REFUSED : formatBook(book, limit));
+      }
+      for (int id = 0; id < 100; id++) {
+        bodies.put("/orders/" + id, isTableWithheld ? REFUSED : formatRow(id));
+      }
+      bodies.forEach(
+          (key, body) ->
+              assertThat(readThroughCache(key)).as("%s at %d", key, tick).isEqualTo(body));
+      previousBodies.forEach(
+          (key, body) ->
+              assertThat(describeValue(readVersions(key, tick - 1).getFirst().value()))
+                  .as("%s at %d", key, tick - 1)
+                  .isEqualTo(body));
+      previousBodies = isTableWithheld ? Map.of() : bodies;
+      if (isTableWithheld) {
+        commitChanges(List.of(WithheldKeys.createRelease("/orders/*")));
+      }
+    }
+    assertThat(endCount).isPositive();
+
+    do {
+      commitChanges(List.of(createDefinition(0)));
+    } while (catalog.hasWork());
+    assertThat(metadata.getKeyCount()).isEqualTo(rows.size() + truncatedRows.size());
+  }
+
   @Test
   void changeBeyondTheLimitOrOutsideTheColumnsKeepsTheVersionAndWritesOneLeaf() {
     List<Change> changes = new ArrayList<>(List.of(createDefinition(2)));
@@ -173,6 +262,10 @@ class CollectionModelTest {
   private Change changeRandomRow(SplittableRandom random, int deletePercent) {
     Row marker = rows.values().stream().filter(row -> row.symbol == null).findAny().orElse(null);
     int id = marker != null && random.nextInt(50) == 0 ? marker.id : random.nextInt(1_500);
+    return changeRow(id, random, deletePercent);
+  }
+
+  private Change changeRow(int id, SplittableRandom random, int deletePercent) {
     if (random.nextInt(100) < deletePercent) {
       rows.remove(id);
       return Change.createDelete("/orders/" + id);
@@ -181,6 +274,14 @@ class CollectionModelTest {
         random.nextInt(2_000) == 0 ? null : List.of("A", "A", "A", "B").get(random.nextInt(4));
     rows.put(id, new Row(id, symbol, random.nextInt(-50, 50), random.nextInt(3)));
     return rows.get(id).toChange();
+  }
+
+  private String formatRow(int id) {
+    Row row = rows.get(id);
+    if (row == null) {
+      return ABSENT;
+    }
+    return row.symbol == null ? REFUSED : new String(row.toChange().body(), StandardCharsets.UTF_8);
   }
 
   private String formatBook(String book, int limit) {
@@ -236,10 +337,18 @@ class CollectionModelTest {
   }
 
   private void commitChanges(List<Change> changes) {
+    commitRequests(List.of(changes));
+  }
+
+  private void commitRequests(List<List<Change>> requests) {
     Mutations mutations = new Mutations();
+    int changeCount = requests.stream().mapToInt(List::size).sum();
     var records =
-        new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, mutations, changes.size());
-    records.apply(ChangeBatch.of(changes), new Version(0, ++tick, 0));
+        new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, mutations, changeCount);
+    tick++;
+    for (int index = 0; index < requests.size(); index++) {
+      records.apply(ChangeBatch.of(requests.get(index)), new Version(0, tick, index));
+    }
     BitSet changedIds = new BitSet();
     for (int keyId : records.finish()) {
       changedIds.set(keyId);

@@ -1,5 +1,6 @@
 package dev.candor.server.postgres;
 
+import dev.candor.core.origin.Truncation;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.catalog.CatalogProbe;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowedTable {
   /**
-   * Called when {@link #isServed}, {@link #isDeferred}, {@link #isPending} or {@link #getMapper}
+   * Called when {@link #isServed}, {@link #isResumable}, {@link #isPending} or {@link #getMapper}
    * has changed.
    */
   interface StateListener {
@@ -54,6 +55,9 @@ final class FollowedTable {
 
   /** Whether a message of {@link MisplacedRows} was skipped during the {@link #deferral}. */
   private boolean hasSkippedMarker;
+
+  /** Null unless the table is served, and has no {@link #deferral}. */
+  private @Nullable TruncationSweep sweep;
 
   private @Nullable TableCopy copy;
   private String publishedReason = "";
@@ -99,9 +103,14 @@ final class FollowedTable {
     return deferral != null;
   }
 
+  /** Returns whether the stored records are the table's rows, so a later session needs no copy. */
+  boolean isResumable() {
+    return mapper != null && deferral == null && sweep == null;
+  }
+
   /** Returns whether {@link #applyFence} has anything to do. */
   boolean isPending() {
-    return mapper == null || unconfirmed != null || deferral != null;
+    return !isResumable() || unconfirmed != null;
   }
 
   /** The table must be served. */
@@ -261,14 +270,13 @@ final class FollowedTable {
         mapper == null ? 0 : truncate.relationOids().stream().filter(mapper::hasLeaf).count();
     if (leafCount > 0 && leafCount < getMapper().getTable().listLeaves().size()) {
       withholdTable(new SourceException.CopyRequired("a partition was truncated"), transaction);
+    } else if (leafCount > 0 && (deferral != null || transaction.isLarge())) {
+      withholdTable(new SourceException.CopyRequired("it was truncated"), transaction);
     } else if (leafCount > 0) {
-      if (deferral == null
-          && !transaction.isLarge()
-          && transaction.deleteKeys(new KeyTemplate(mapping.key()))) {
-        misplacedRows.exchangeKeys(mapping);
-      } else {
-        withholdTable(new SourceException.CopyRequired("it was truncated"), transaction);
+      if (transaction.deleteKeys(new KeyTemplate(mapping.key()))) {
+        startSweep(transaction);
       }
+      misplacedRows.exchangeKeys(mapping);
     }
   }
 
@@ -281,6 +289,8 @@ final class FollowedTable {
       }
       if (deferral != null) {
         finishDeferral(deferral, transaction);
+      } else if (sweep != null) {
+        finishSweep(sweep, transaction);
       }
     } else if (copy != null && copy.isCompleteBefore(startNanos)) {
       finishCopy(Objects.requireNonNull(copy.getBacklog()), transaction);
@@ -292,10 +302,42 @@ final class FollowedTable {
 
   void close() {
     cancelCopy();
+    cancelSweep();
     var _ = cancelDeferral(new SourceException.CopyRequired("its session ended"));
   }
 
+  private void startSweep(TransactionBuffer transaction) {
+    cancelSweep();
+    sweep = new TruncationSweep(context, new KeyTemplate(mapping.key()), copyPermits);
+    transaction.runWhenSealed(sweep::startThread);
+    listener.onChange(false);
+  }
+
+  private void finishSweep(TruncationSweep running, TransactionBuffer transaction) {
+    try {
+      if (running.checkCompletion()) {
+        sweep = null;
+        listener.onChange(false);
+        transaction.addFinalChange(
+            Truncation.createEnd(new KeyTemplate(mapping.key()).formatWildcards()));
+      }
+    } catch (SourceException.CopyRequired e) {
+      withholdTable(e, transaction);
+    }
+  }
+
+  private void cancelSweep() {
+    if (sweep != null) {
+      sweep.cancelSweep();
+      sweep = null;
+    }
+  }
+
   private RowDeferral startDeferral(TransactionBuffer transaction) {
+    if (sweep != null) {
+      // The withholding ends the truncation, and only a copy deletes the remaining records.
+      throw new SourceException.CopyRequired("a large transaction followed its TRUNCATE");
+    }
     if (deferral == null) {
       deferral = new RowDeferral(rowWriter, transaction);
       listener.onChange(false);
@@ -373,6 +415,7 @@ final class FollowedTable {
 
   private void withholdTable(SourceException.CopyRequired cause, TransactionBuffer transaction) {
     cancelCopy();
+    cancelSweep();
     CompletableFuture<Void> deferredRows = cancelDeferral(cause);
     mapper = null;
     unconfirmed = null;

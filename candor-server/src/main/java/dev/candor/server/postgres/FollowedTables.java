@@ -35,7 +35,7 @@ final class FollowedTables {
   /**
    * The tables as of their last change of state.
    *
-   * @param pending those that are withheld or deferred, or whose definition no fence has confirmed
+   * @param pending those that are not resumable, or whose definition no fence has confirmed
    */
   private record Index(
       List<FollowedTable> served,
@@ -298,7 +298,7 @@ final class FollowedTables {
               new HashMap<>(),
               new HashMap<>());
       for (FollowedTable table : index.served) {
-        if (!table.isDeferred()) {
+        if (table.isResumable()) {
           index.signaturesByKeyPattern.put(table.getKeyPattern(), table.getMapper().getSignature());
         }
         for (long oid : table.getMapper().getTable().listRelationOids()) {

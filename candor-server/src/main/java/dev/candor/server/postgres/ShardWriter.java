@@ -58,6 +58,9 @@ final class ShardWriter {
   /** The last of {@link #pendingWrites}, which {@link #pendingChanges} lacks until it is needed. */
   private final Queue<Pending> unindexedWrites = new ArrayDeque<>();
 
+  /** Whether {@link #findContent} skips truncated records. A copy must see them. */
+  private boolean skipsTruncatedRecords;
+
   private long pendingBytes;
   private long durableLsn;
   private @Nullable Checkpoint lastCheckpoint;
@@ -139,6 +142,12 @@ final class ShardWriter {
     removeCompleted();
   }
 
+  /** Must follow the write of a truncation, which {@link #findContent} then includes. */
+  void awaitTruncation() throws InterruptedException {
+    awaitSealed();
+    skipsTruncatedRecords = true;
+  }
+
   /** Returns the commit LSN of the last durable transaction of this session, or 0. */
   long getDurableLsn() throws InterruptedException {
     removeCompleted();
@@ -159,7 +168,10 @@ final class ShardWriter {
       return pending.change;
     }
     try (StoreSnapshot view = leader.log().openSnapshot()) {
-      StoredRecord stored = StoredRecord.find(view, key);
+      StoredRecord stored =
+          skipsTruncatedRecords
+              ? StoredRecord.findUntruncated(view, key)
+              : StoredRecord.find(view, key);
       return stored == null ? null : stored.content();
     }
   }

@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.Truncation;
 import dev.candor.core.origin.WithheldKeys;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * withholds its tables, and a {@link RowDeferral} of each takes the remaining rows.
  */
 final class TransactionBuffer implements ChangeSink {
-  private static final int MAX_TRUNCATED_KEY_COUNT = 100_000;
+  private static final int MAX_DELETED_KEY_COUNT = 100_000;
 
   private final SourceContext context;
   private final ShardWriter writer;
@@ -36,11 +37,14 @@ final class TransactionBuffer implements ChangeSink {
   private long instant;
   private final Map<String, Change> changes = new LinkedHashMap<>();
 
-  /** Withholdings and releases, which are stored after the changes. */
+  /** Withholdings, truncations and releases, which are stored after the changes. */
   private final List<Change> finalChanges = new ArrayList<>();
 
   /** The tables that need a copy if the session ends before this transaction is stored. */
   private final Set<String> withheldPatterns = new HashSet<>();
+
+  /** The templates whose stored keys this transaction deletes by a {@link Truncation}. */
+  private final List<KeyTemplate> truncatedTemplates = new ArrayList<>();
 
   private final List<Runnable> sealActions = new ArrayList<>();
   private VersionVector dependencies = VersionVector.EMPTY;
@@ -186,29 +190,33 @@ final class TransactionBuffer implements ChangeSink {
   }
 
   /**
-   * Deletes every key of {@code template}, because TRUNCATE names no rows.
+   * Deletes every key of {@code template}, because TRUNCATE names no rows. If single deletes would
+   * delay the fences, it starts a {@link Truncation} instead.
    *
-   * @return false, without a change, if that would delay the fences of the other tables
+   * @return whether a {@link TruncationSweep} must follow
    */
   boolean deleteKeys(KeyTemplate template) throws InterruptedException {
     List<String> keys;
+    // The snapshot also seals the earlier writes, whose ticks are then below a truncation's.
     try (StoreSnapshot view = writer.openSnapshot()) {
       keys =
           ShardWriter.streamKeyIds(view, template)
               .map(Map.Entry::getKey)
-              .limit(MAX_TRUNCATED_KEY_COUNT + 1)
+              .limit(MAX_DELETED_KEY_COUNT + 1)
               .toList();
-    }
-    if (keys.size() > MAX_TRUNCATED_KEY_COUNT
-        || keys.stream().mapToLong(context.weigher()::estimateIndexBytes).sum() > maxByteCount) {
-      return false;
     }
     changes.keySet().removeIf(template::matches);
     byteCount = changes.values().stream().mapToLong(context.weigher()::estimateBytes).sum();
+    if (keys.size() > MAX_DELETED_KEY_COUNT
+        || keys.stream().mapToLong(context.weigher()::estimateIndexBytes).sum() > maxByteCount) {
+      truncatedTemplates.add(template);
+      finalChanges.add(Truncation.createStart(template.formatWildcards()));
+      return true;
+    }
     for (String key : keys) {
       addChange(Change.createDelete(key));
     }
-    return true;
+    return false;
   }
 
   /**
@@ -254,7 +262,9 @@ final class TransactionBuffer implements ChangeSink {
   @Override
   public @Nullable Change findContent(String key) throws InterruptedException {
     Change change = changes.get(key);
-    return change != null ? change : writer.findContent(key);
+    return change != null || truncatedTemplates.stream().anyMatch(template -> template.matches(key))
+        ? change
+        : writer.findContent(key);
   }
 
   boolean isEmpty() {
@@ -275,6 +285,9 @@ final class TransactionBuffer implements ChangeSink {
     all.addAll(finalChanges);
     writer.writeTransaction(all, dependencies.versions(), checkpoint, instant);
     sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
+    if (!truncatedTemplates.isEmpty()) {
+      writer.awaitTruncation();
+    }
     return checkpoint;
   }
 
