@@ -17,8 +17,7 @@ final class PendingWrite {
     this.arrivalNanos = Math.min(arrivalNanos, request.delivery().arrivalNanos());
     long sum = request.ownRecords() == null ? 0 : request.ownRecords().getByteCount();
     sum += request.changes().estimateBytes();
-    // One batch may exceed the queue, and must neither exclude single writes nor wait for their
-    // end.
+    // One batch may exceed the queue, and must not have to wait until that is empty.
     this.byteCount = Math.min(sum, WriteQueue.MAX_QUEUED_BYTES / 4 * 3);
   }
 

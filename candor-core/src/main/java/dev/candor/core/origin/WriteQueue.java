@@ -8,12 +8,11 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
 /**
- * The writes that wait for a commit. Single-key writes overtake batches, and a commit has a bounded
- * size, so a storm delays them by one commit and not by its whole backlog. Writes with a source
- * position keep their order and are never refused for overload: their source limits them.
+ * The writes that wait for a commit. Each kind has its own queue, limit and share of a commit, so a
+ * storm delays the other kinds by one commit and not by its whole backlog, and refuses none of them.
  *
- * <p>A late purge ages the leases, so the {@link PurgeService}'s writes have their own queue, limit
- * and share of each commit.
+ * <p>A late write of the {@link PurgeService} or of a source ages the leases. A source's writes keep
+ * their order and are never refused for overload: their source limits them.
  */
 final class WriteQueue {
   static final long MAX_QUEUED_BYTES = 64 << 20;
@@ -23,19 +22,34 @@ final class WriteQueue {
 
   private static final long MAX_SINGLE_BYTES = 1 << 20;
 
+  /** The queue of one kind of write. */
+  private static final class KindQueue {
+    final Queue<PendingWrite> writes = new ArrayDeque<>();
+
+    /** Includes the writes that await a dependency before they enter {@link #writes}. */
+    long byteCount;
+
+    boolean isHeadReady(long tick) {
+      PendingWrite head = writes.peek();
+      return head != null && !head.dependsOnTickAbove(tick);
+    }
+
+    void refuseWrite(PendingWrite write, WriteResult.Cause cause) {
+      byteCount -= write.getByteCount();
+      write.complete(new WriteResult.Refused(cause));
+    }
+  }
+
   private final CommitInstants instants;
   private final TickClock clock;
 
   private final DependencyChecker dependencies;
-  private final Queue<PendingWrite> singles = new ArrayDeque<>();
-  private final Queue<PendingWrite> batches = new ArrayDeque<>();
-  private final Queue<PendingWrite> purges = new ArrayDeque<>();
-  private final List<Queue<PendingWrite>> queues = List.of(purges, singles, batches);
+  private final KindQueue purges = new KindQueue();
+  private final KindQueue singles = new KindQueue();
+  private final KindQueue sourced = new KindQueue();
+  private final KindQueue batches = new KindQueue();
+  private final List<KindQueue> queues = List.of(purges, singles, sourced, batches);
   private final BooleanSupplier isStoreBacklogged;
-  private long queuedBytes;
-
-  /** The part of {@link #queuedBytes} in {@link #purges}. */
-  private long purgeBytes;
 
   WriteQueue(
       CommitInstants instants,
@@ -52,41 +66,39 @@ final class WriteQueue {
   void add(PendingWrite write, long nowNanos) {
     WriteRequest request = write.getRequest();
     instants.recordQueued(request);
-    boolean isSourced = request.sourcePosition() != null;
-    long usedBytes = isPurge(write) ? purgeBytes : queuedBytes;
-    boolean isFull = usedBytes > 0 && usedBytes + write.getByteCount() > MAX_QUEUED_BYTES;
-    countBytes(write, write.getByteCount());
-    if (isFull && !isSourced) {
-      refuse(write, WriteResult.Cause.OVERLOADED);
+    KindQueue queue = selectQueue(request);
+    boolean isFull = queue.byteCount > 0 && queue.byteCount + write.getByteCount() > MAX_QUEUED_BYTES;
+    queue.byteCount += write.getByteCount();
+    if (isFull && request.sourcePosition() == null) {
+      queue.refuseWrite(write, WriteResult.Cause.OVERLOADED);
       return;
     }
-    Queue<PendingWrite> queue =
-        isPurge(write) ? purges : isSourced || request.changes().size() > 1 ? batches : singles;
     // A dependency on the next tick waits in the queue, so later writes cannot overtake it.
     if (!write.dependsOnTickAbove(clock.getNextTick(nowNanos))) {
-      queue.add(write);
+      queue.writes.add(write);
       return;
     }
     dependencies.confirm(
         request.after(),
         failure -> {
           if (failure == null) {
-            queue.add(write);
+            queue.writes.add(write);
           } else {
-            refuse(write, failure);
+            queue.refuseWrite(write, failure);
           }
         },
         nowNanos);
   }
 
   boolean hasWritesFor(long tick) {
-    return !purges.isEmpty()
-        || isHeadReady(singles, tick)
-        || (isHeadReady(batches, tick) && admitsBatches());
+    return !purges.writes.isEmpty()
+        || singles.isHeadReady(tick)
+        || sourced.isHeadReady(tick)
+        || (batches.isHeadReady(tick) && !isStoreBacklogged.getAsBoolean());
   }
 
   long getQueuedBytes() {
-    return queuedBytes;
+    return purges.byteCount + singles.byteCount + sourced.byteCount + batches.byteCount;
   }
 
   /** Removes the writes of the commit at {@code tick}. */
@@ -94,72 +106,53 @@ final class WriteQueue {
     List<PendingWrite> writes = new ArrayList<>();
     takeWrites(purges, tick, MAX_SINGLE_BYTES, writes, nowNanos);
     takeWrites(singles, tick, MAX_SINGLE_BYTES, writes, nowNanos);
-    takeWrites(batches, tick, admitsBatches() ? MAX_BATCH_BYTES : 0, writes, nowNanos);
+    takeWrites(sourced, tick, MAX_BATCH_BYTES, writes, nowNanos);
+    if (!isStoreBacklogged.getAsBoolean()) {
+      takeWrites(batches, tick, MAX_BATCH_BYTES, writes, nowNanos);
+    }
     instants.startCommit(tick, writes);
     return writes;
   }
 
   void refuseExpired(long nowNanos) {
-    for (Queue<PendingWrite> queue : queues) {
-      while (!queue.isEmpty() && queue.element().isExpired(nowNanos)) {
-        refuse(queue.remove(), WriteResult.Cause.OVERLOADED);
+    for (KindQueue queue : queues) {
+      while (!queue.writes.isEmpty() && queue.writes.element().isExpired(nowNanos)) {
+        queue.refuseWrite(queue.writes.remove(), WriteResult.Cause.OVERLOADED);
       }
     }
   }
 
   void refuseAll() {
-    for (Queue<PendingWrite> queue : queues) {
-      while (!queue.isEmpty()) {
-        refuse(queue.remove(), WriteResult.Cause.NOT_SERVING);
+    for (KindQueue queue : queues) {
+      while (!queue.writes.isEmpty()) {
+        queue.refuseWrite(queue.writes.remove(), WriteResult.Cause.NOT_SERVING);
       }
     }
   }
 
+  private KindQueue selectQueue(WriteRequest request) {
+    if (request.sourcePosition() != null) {
+      return sourced;
+    }
+    return request.ownRecords() != null ? purges : request.changes().size() > 1 ? batches : singles;
+  }
+
   private void takeWrites(
-      Queue<PendingWrite> queue,
-      long tick,
-      long maxBytes,
-      List<PendingWrite> writes,
-      long nowNanos) {
+      KindQueue queue, long tick, long maxBytes, List<PendingWrite> writes, long nowNanos) {
     long takenBytes = 0;
-    long lastInstant = instants.selectLastInstant(queue);
+    long lastInstant = instants.selectLastInstant(queue.writes);
     while (takenBytes < maxBytes
         && writes.size() < Version.MAX_WRITES_PER_TICK
-        && isHeadReady(queue, tick)
-        && queue.element().getRequest().instant() <= lastInstant) {
-      PendingWrite write = queue.remove();
+        && queue.isHeadReady(tick)
+        && queue.writes.element().getRequest().instant() <= lastInstant) {
+      PendingWrite write = queue.writes.remove();
       if (write.isExpired(nowNanos)) {
-        refuse(write, WriteResult.Cause.WRITE_EXPIRED);
+        queue.refuseWrite(write, WriteResult.Cause.WRITE_EXPIRED);
         continue;
       }
       writes.add(write);
       takenBytes += write.getByteCount();
-      countBytes(write, -write.getByteCount());
+      queue.byteCount -= write.getByteCount();
     }
-  }
-
-  private void refuse(PendingWrite write, WriteResult.Cause cause) {
-    countBytes(write, -write.getByteCount());
-    write.complete(new WriteResult.Refused(cause));
-  }
-
-  private void countBytes(PendingWrite write, long byteCount) {
-    queuedBytes += byteCount;
-    purgeBytes += isPurge(write) ? byteCount : 0;
-  }
-
-  private static boolean isPurge(PendingWrite write) {
-    return write.getRequest().sourcePosition() == null && write.getRequest().ownRecords() != null;
-  }
-
-  /** A source's writes are in the same queue, and delaying those would expire the leases. */
-  private boolean admitsBatches() {
-    return !isStoreBacklogged.getAsBoolean()
-        || batches.stream().anyMatch(write -> write.getRequest().sourcePosition() != null);
-  }
-
-  private boolean isHeadReady(Queue<PendingWrite> queue, long tick) {
-    PendingWrite head = queue.peek();
-    return head != null && !head.dependsOnTickAbove(tick);
   }
 }

@@ -689,6 +689,40 @@ class SequencerTest {
   }
 
   @Test
+  void fullQueueOfBatchesRefusesNoSingleWrite() {
+    Change small = new Change("/storm", "", new byte[1_000]);
+    List<WriteResult> lastBatch = List.of();
+    while (lastBatch.isEmpty()) {
+      lastBatch = submit(Precondition.NONE, small, small);
+    }
+
+    List<WriteResult> single = submit(Precondition.NONE, new Change("/a", "", new byte[4_000]));
+    advanceMillis(10);
+
+    assertThat(lastBatch).containsExactly(new Refused(Cause.OVERLOADED));
+    assertThat(single).singleElement().isInstanceOf(Written.class);
+  }
+
+  /** The source's fences, and thus the shard's leases, wait for its writes. */
+  @Test
+  void sourcedWriteOvertakesQueuedBatches() {
+    Change large = new Change("/storm", "", new byte[Value.MAX_BODY_BYTES]);
+    List<WriteResult> lastBatch = List.of();
+    for (int count = 0; count < 10; count++) {
+      lastBatch = submit(Precondition.NONE, large, large);
+    }
+
+    List<WriteResult> sourced = new ArrayList<>();
+    var request =
+        new WriteRequest(List.of(createPut("/a", "1")), List.of(), Precondition.NONE, new byte[1]);
+    leadership.getSequencer().write(request, sourced::add, nowNanos);
+    advanceMillis(10);
+
+    assertThat(sourced).singleElement().isInstanceOf(Written.class);
+    assertThat(lastBatch).isEmpty();
+  }
+
+  @Test
   void idleShardReadsFromARecentSnapshot() {
     Version version = put("/a", "1");
     Mutations marker = new Mutations();
