@@ -9,10 +9,11 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The writes that wait for a commit. Each kind has its own queue, limit and share of a commit, so a
- * storm delays the other kinds by one commit and not by its whole backlog, and refuses none of them.
+ * storm delays the other kinds by one commit and not by its whole backlog, and refuses none of
+ * them.
  *
- * <p>A late write of the {@link PurgeService} or of a source ages the leases. A source's writes keep
- * their order and are never refused for overload: their source limits them.
+ * <p>A late write of the {@link PurgeService} or of a source ages the leases. A source's writes
+ * keep their order and are never refused for overload: their source limits them.
  */
 final class WriteQueue {
   static final long MAX_QUEUED_BYTES = 64 << 20;
@@ -67,7 +68,8 @@ final class WriteQueue {
     WriteRequest request = write.getRequest();
     instants.recordQueued(request);
     KindQueue queue = selectQueue(request);
-    boolean isFull = queue.byteCount > 0 && queue.byteCount + write.getByteCount() > MAX_QUEUED_BYTES;
+    boolean isFull =
+        queue.byteCount > 0 && queue.byteCount + write.getByteCount() > MAX_QUEUED_BYTES;
     queue.byteCount += write.getByteCount();
     if (isFull && request.sourcePosition() == null) {
       queue.refuseWrite(write, WriteResult.Cause.OVERLOADED);

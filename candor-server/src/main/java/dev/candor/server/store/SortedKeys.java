@@ -12,9 +12,6 @@ import org.agrona.collections.IntArrayList;
 final class SortedKeys {
   static final int TABLE_COUNT = 256;
 
-  /** A sort item is a key prefix of 35 bits and an entry. */
-  private static final int ENTRY_BITS = 28;
-
   /** Inserting a key costs about as much as sorting this many. */
   private static final int INSERTION_COST = 8;
 
@@ -36,7 +33,11 @@ final class SortedKeys {
   }
 
   static int getTableIndex(byte[] key) {
-    return key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]);
+    return getTableIndex(key, 0, key.length);
+  }
+
+  static int getTableIndex(byte[] bytes, int keyStart, int keyLength) {
+    return keyLength == 0 ? 0 : Byte.toUnsignedInt(bytes[keyStart]);
   }
 
   /** Returns the first entries of all visible keys in a table. They are never changed. */
@@ -48,9 +49,10 @@ final class SortedKeys {
       if (added.length > sorted.capacity() / INSERTION_COST) {
         int[] all = Arrays.copyOf(added, added.length + sorted.capacity());
         sorted.get(0, all, added.length, sorted.capacity());
-        table.sortedEntries = IntBuffer.wrap(sortEntries(all));
+        table.sortedEntries = IntBuffer.wrap(KeySort.sortEntries(buffer, all));
       } else if (added.length > 0) {
-        table.sortedEntries = IntBuffer.wrap(insertEntries(sorted, sortEntries(added)));
+        table.sortedEntries =
+            IntBuffer.wrap(insertEntries(sorted, KeySort.sortEntries(buffer, added)));
       }
       return table.sortedEntries;
     }
@@ -88,8 +90,7 @@ final class SortedKeys {
   private synchronized int[] takeNewEntries(Table table) {
     for (int endEntry = buffer.getVisibleCount(); nextEntry < endEntry; nextEntry++) {
       if (buffer.isFirstEntry(nextEntry)) {
-        int firstByte = (int) (buffer.readKeyPrefix(nextEntry, 0) >>> 27);
-        tables[firstByte].newEntries.addInt(nextEntry);
+        tables[buffer.getTableIndex(nextEntry)].newEntries.addInt(nextEntry);
       }
     }
     int[] entries = table.newEntries.toIntArray();
@@ -108,48 +109,5 @@ final class SortedKeys {
     }
     sorted.get(start, merged, start + added.length, sorted.capacity() - start);
     return merged;
-  }
-
-  /** Sorts by 4 key bytes at a time, as primitive longs, and then each run of equal prefixes. */
-  private int[] sortEntries(int[] entries) {
-    long[] items = new long[entries.length];
-    Arrays.setAll(items, index -> entries[index]);
-    // Triples of a start, an end and the number of key bytes that are equal within that range.
-    IntArrayList ranges = new IntArrayList();
-    pushRange(ranges, 0, items.length, 0);
-    while (!ranges.isEmpty()) {
-      int depth = ranges.popInt();
-      int end = ranges.popInt();
-      sortRange(items, ranges.popInt(), end, depth, ranges);
-    }
-    Arrays.setAll(entries, index -> getEntry(items[index]));
-    return entries;
-  }
-
-  private void sortRange(long[] items, int start, int end, int depth, IntArrayList ranges) {
-    for (int index = start; index < end; index++) {
-      int entry = getEntry(items[index]);
-      items[index] = buffer.readKeyPrefix(entry, depth) << ENTRY_BITS | entry;
-    }
-    Arrays.sort(items, start, end);
-    int runStart = start;
-    for (int index = start + 1; index <= end; index++) {
-      if (index == end || (items[index] ^ items[runStart]) >>> ENTRY_BITS != 0) {
-        pushRange(ranges, runStart, index, depth + Integer.BYTES);
-        runStart = index;
-      }
-    }
-  }
-
-  private static void pushRange(IntArrayList ranges, int start, int end, int depth) {
-    if (end - start > 1) {
-      ranges.addInt(start);
-      ranges.addInt(end);
-      ranges.addInt(depth);
-    }
-  }
-
-  private static int getEntry(long item) {
-    return (int) item & ((1 << ENTRY_BITS) - 1);
   }
 }

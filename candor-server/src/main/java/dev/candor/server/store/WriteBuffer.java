@@ -30,7 +30,7 @@ final class WriteBuffer implements AutoCloseable {
 
   /**
    * What an entry counts for in {@link #getByteCount}. Its index takes about 48 B. Sorting it takes
-   * up to 32 B of the heap, so it counts for more if that is under 1 GiB.
+   * as much of the heap, so it counts for more if that is under 1 GiB.
    */
   private static final long ENTRY_BYTES =
       Math.max(48, (48L << 30) / Runtime.getRuntime().maxMemory());
@@ -53,7 +53,8 @@ final class WriteBuffer implements AutoCloseable {
   private static final int VALUE_LENGTH = 16;
   private static final int PREVIOUS = 20;
   private static final int NEWEST = 24;
-  private static final int FIELDS_BYTES = 28;
+  private static final int TABLE_INDEX = 28;
+  private static final int FIELDS_BYTES = 32;
 
   private static final VarHandle INTS =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
@@ -159,9 +160,10 @@ final class WriteBuffer implements AutoCloseable {
     for (int entry : entries) {
       ByteBuffer chunk = getChunk(entry);
       int keyOffset = getField(entry, KEY_OFFSET);
-      int endOffset = getField(entry, VALUE_OFFSET) + getField(entry, VALUE_LENGTH);
+      int lastOffset =
+          getField(entry, VALUE_OFFSET) + Math.max(0, getField(entry, VALUE_LENGTH)) - 1;
       for (int line = 0; line < 4; line++) {
-        sum += chunk.get(Math.min(keyOffset + line * CACHE_LINE_BYTES, endOffset));
+        sum += chunk.get(Math.min(keyOffset + line * CACHE_LINE_BYTES, lastOffset));
       }
     }
     prefetchedSum = sum;
@@ -170,6 +172,10 @@ final class WriteBuffer implements AutoCloseable {
 
   boolean isFirstEntry(int entry) {
     return getField(entry, PREVIOUS) == NO_ENTRY;
+  }
+
+  int getTableIndex(int entry) {
+    return getField(entry, TABLE_INDEX);
   }
 
   boolean isDelete(int entry) {
@@ -196,22 +202,29 @@ final class WriteBuffer implements AutoCloseable {
   }
 
   /**
-   * Returns 35 bits that order keys by their 4 bytes from {@code depth}: those bytes, padded with
-   * zeros, and the number of them that the key has.
+   * Copies up to {@code maxBytes} of a key, from its byte {@code depth} on, and returns the key's
+   * length.
    */
-  long readKeyPrefix(int entry, int depth) {
-    ByteBuffer chunk = getChunk(entry);
-    int offset = getField(entry, KEY_OFFSET) + depth;
-    int length = Math.min(Integer.BYTES, getField(entry, KEY_LENGTH) - depth);
-    long prefix = Integer.toUnsignedLong(chunk.getInt(offset)) & (-1L << (32 - 8 * length));
-    return prefix << 3 | length;
+  int copyKeyPart(int entry, int depth, byte[] target, int targetOffset, int maxBytes) {
+    ByteBuffer page = getPage(entry);
+    int base = getBase(entry);
+    int keyLength = page.getInt(base + KEY_LENGTH);
+    chunks[page.getInt(base + CHUNK_INDEX)].get(
+        page.getInt(base + KEY_OFFSET) + depth,
+        target,
+        targetOffset,
+        Math.min(maxBytes, keyLength - depth));
+    return keyLength;
   }
 
   /**
    * Returns {@code byteCount} zeros in the native byte order, which are valid until {@link #close}.
    */
   ByteBuffer allocateIndex(int byteCount) {
-    return arena.allocate(byteCount, Long.BYTES).asByteBuffer().order(ByteOrder.nativeOrder());
+    return arena
+        .allocate(byteCount, CACHE_LINE_BYTES)
+        .asByteBuffer()
+        .order(ByteOrder.nativeOrder());
   }
 
   /** Frees the memory outside the heap. A later read of it throws. */
@@ -259,16 +272,15 @@ final class WriteBuffer implements AutoCloseable {
     page.putInt(base + KEY_LENGTH, keyLength);
     page.putInt(base + VALUE_OFFSET, reader.advance(valueLength) + offsetShift);
     page.putInt(base + VALUE_LENGTH, isPut ? valueLength : DELETED);
+    page.putInt(base + TABLE_INDEX, SortedKeys.getTableIndex(bytes, keyStart, keyLength));
     return (int) hasher.hashBytesToLong(bytes, keyStart, keyLength);
   }
 
   /** Returns the offset in the last chunk at which the copy begins. */
   private int copyToChunk(byte[] bytes, int start, int length) {
-    // readKeyPrefix reads up to 4 bytes past a key.
-    int requiredBytes = length + Integer.BYTES;
-    if (chunks.length == 0 || chunks[chunks.length - 1].capacity() - chunkOffset < requiredBytes) {
+    if (chunks.length == 0 || chunks[chunks.length - 1].capacity() - chunkOffset < length) {
       // A large commit gets a chunk of its own size, so that little memory stays unused.
-      int chunkBytes = length > CHUNK_BYTES / 8 ? requiredBytes : CHUNK_BYTES;
+      int chunkBytes = length > CHUNK_BYTES / 8 ? length : CHUNK_BYTES;
       chunks = appendElement(chunks, arena.allocate(chunkBytes).asByteBuffer());
       chunkOffset = 0;
     }
