@@ -1,6 +1,5 @@
 package dev.candor.server.edge.http;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.candor.core.fill.Value;
@@ -9,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
@@ -27,7 +25,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
   private static final int ENTRY_OVERHEAD_BYTES = 80;
 
   /** A multiple of 3, so that Base64 slices concatenate without padding. */
-  private static final int VALUE_SLICE_BYTES = 3 << 10;
+  private static final int VALUE_SLICE_BYTES = JsonEscaper.MAX_INPUT_BYTES / 3 * 3;
 
   /** The JSON text of each large body, by identity, for as long as an event holds it. */
   private static final Cache<byte[], byte[]> TEXTS_BY_BODY =
@@ -38,7 +36,6 @@ final class SnapshotBody implements Iterator<ByteBuf> {
   private int entryIndex;
   private int valueOffset;
   private boolean isText;
-  private boolean isAscii;
 
   /** Creates the body for at least one normalized key, which needs no JSON escaping. */
   SnapshotBody(List<String> keys, List<Value> values) {
@@ -56,7 +53,8 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    ByteBuf chunk = Unpooled.buffer(Math.min(estimateRemainingBytes(), MIN_CHUNK_BYTES));
+    // The extra quarter is for escapes and for the last slice, so that the buffer seldom grows.
+    ByteBuf chunk = Unpooled.buffer(Math.min(estimateRemainingBytes(), MIN_CHUNK_BYTES) / 4 * 5);
     while (hasNext() && chunk.readableBytes() < MIN_CHUNK_BYTES) {
       Value value = values.get(entryIndex);
       if (valueOffset == 0) {
@@ -143,11 +141,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
 
   private void writeEntryStart(ByteBuf chunk, Value value) {
     byte[] body = value.body();
-    isAscii = body != null && isPrintableAscii(body);
-    isText =
-        body == null
-            || isAscii
-            || ByteBufUtil.isText(Unpooled.wrappedBuffer(body), StandardCharsets.UTF_8);
+    isText = body == null || JsonEscaper.isUtf8(body);
     ByteBufUtil.writeAscii(chunk, entryIndex == 0 ? "{\"entries\":[{\"key\":\"" : "{\"key\":\"");
     ByteBufUtil.writeAscii(chunk, keys.get(entryIndex));
     ByteBufUtil.writeAscii(chunk, "\",\"version\":\"");
@@ -158,42 +152,12 @@ final class SnapshotBody implements Iterator<ByteBuf> {
 
   private void writeValueSlice(ByteBuf chunk, byte[] body) {
     int end = Math.min(body.length, valueOffset + VALUE_SLICE_BYTES);
-    if (isAscii) {
-      writeAsciiSlice(chunk, body, valueOffset, end);
-    } else if (isText) {
-      while (end < body.length && isContinuationByte(body[end])) {
-        end++;
-      }
-      String text = new String(body, valueOffset, end - valueOffset, StandardCharsets.UTF_8);
-      chunk.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+    if (isText) {
+      JsonEscaper.writeEscaped(chunk, body, valueOffset, end);
     } else {
       chunk.writeBytes(
           Base64.getEncoder().encode(ByteBuffer.wrap(body, valueOffset, end - valueOffset)));
     }
     valueOffset = end;
-  }
-
-  private static boolean isPrintableAscii(byte[] body) {
-    int signBits = 0;
-    for (byte octet : body) {
-      signBits |= octet - ' ';
-    }
-    return signBits >= 0;
-  }
-
-  /** Copies the runs between quotes and backslashes, which are all that such a body escapes. */
-  private static void writeAsciiSlice(ByteBuf chunk, byte[] body, int start, int end) {
-    int runStart = start;
-    for (int offset = start; offset < end; offset++) {
-      if (body[offset] == '"' || body[offset] == '\\') {
-        chunk.writeBytes(body, runStart, offset - runStart).writeByte('\\');
-        runStart = offset;
-      }
-    }
-    chunk.writeBytes(body, runStart, end - runStart);
-  }
-
-  private static boolean isContinuationByte(byte octet) {
-    return (octet & 0xC0) == 0x80;
   }
 }
