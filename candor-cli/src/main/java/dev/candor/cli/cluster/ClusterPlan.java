@@ -202,6 +202,7 @@ final class ClusterPlan {
                     options.edgeHeap,
                     MAX_EDGE_HEAP_BYTES + (hosted.size() - 1) * HEAP_BYTES_PER_FURTHER_EDGE,
                     hosted.size(),
+                    budget.createLocalEdgeOptions(options.edgeHeap),
                     options.edgeJavaOptions),
                 List.of("edge", "--count=" + hosted.size())));
       }
@@ -222,7 +223,7 @@ final class ClusterPlan {
     }
     return createSpec(
         List.of(origin),
-        createJavaOptions(options.originHeap, MAX_ORIGIN_HEAP_BYTES, 1, options.originJavaOptions),
+        createJavaOptions(options.originHeap, MAX_ORIGIN_HEAP_BYTES, 1, JvmBudget.SMALL_INITIAL_HEAP, options.originJavaOptions),
         arguments);
   }
 
@@ -259,13 +260,12 @@ final class ClusterPlan {
   }
 
   private List<String> createJavaOptions(
-      @Nullable ByteSize heap, long maxDefaultBytes, int hostedNodeCount, List<String> overrides) {
+      @Nullable ByteSize heap, long maxDefaultBytes, int hostedNodeCount, List<String> initialHeapOptions, List<String> overrides) {
     List<String> defaults =
         budget.createJavaOptions(
             heap != null ? heap : budget.computeHeap(maxDefaultBytes),
             (double) hostedNodeCount / nodes.size());
-    // The initial heap is resident, and here many nodes share one machine.
-    return Stream.of(defaults, List.of("-XX:InitialRAMPercentage=0.1"), overrides)
+    return Stream.of(defaults, initialHeapOptions, overrides)
         .flatMap(List::stream)
         .toList();
   }

@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Divides one machine among many JVMs, each of which would otherwise size itself for all of it. */
 public record JvmBudget(int processorCount, long memoryBytes, int processCount) {
+  /** The initial heap is resident, and in a local cluster many nodes share one machine. */
+  static final List<String> SMALL_INITIAL_HEAP = List.of("-XX:InitialRAMPercentage=0.1");
+
+  /** The largest initial heap that {@code bin/candor} chooses. */
+  private static final long LAUNCHER_HEAP_BYTES = 1L << 30;
+
   private static final long MIN_HEAP_BYTES = 128L << 20;
   private static final long MAX_HEAP_BYTES = 16L << 30;
 
@@ -56,11 +62,23 @@ public record JvmBudget(int processorCount, long memoryBytes, int processCount) 
   public List<String> createInitialHeapOptions(int edgeCount) {
     long bytes = edgeCount * INITIAL_HEAP_BYTES_PER_EDGE;
     // Unlike -Xms, a percentage yields to a lower maximum.
-    return bytes > 1L << 30
+    return bytes > LAUNCHER_HEAP_BYTES
         ? List.of(
             "-XX:InitialRAMPercentage=" + Math.min(100, Math.ceilDiv(100 * bytes, memoryBytes)),
             "-XX:-ZUncommit")
         : List.of();
+  }
+
+  /**
+   * Returns the options for the initial heap of a local edge. It keeps that of a deployed edge if
+   * {@code heap} is larger and the machine has room, because with a small one it collects garbage
+   * several times as often (journal/read-loops.md).
+   */
+  List<String> createLocalEdgeOptions(@Nullable ByteSize heap) {
+    boolean hasRoom = computeHeap(MAX_HEAP_BYTES).bytes() >= LAUNCHER_HEAP_BYTES;
+    return heap != null && heap.bytes() > LAUNCHER_HEAP_BYTES && hasRoom
+        ? List.of()
+        : SMALL_INITIAL_HEAP;
   }
 
   /**

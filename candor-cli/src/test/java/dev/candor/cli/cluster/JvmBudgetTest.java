@@ -3,6 +3,9 @@ package dev.candor.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.candor.server.config.ByteSize;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +27,15 @@ class JvmBudgetTest {
   void processorCountFollowsHostedNodes(double nodeFraction, int expectedCount) {
     assertThat(new JvmBudget(32, 128L << 30, 67).createJavaOptions(null, nodeFraction))
         .contains("-XX:ActiveProcessorCount=" + expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"128, 2, false", "128, 1, true", "128, , true", "32, 2, true"})
+  void localEdgeStartsSmallUnlessItsHeapAndTheMachineAreLarge(
+      long memoryGibibytes, @Nullable Long heapGibibytes, boolean isSmall) {
+    ByteSize heap = heapGibibytes == null ? null : new ByteSize(heapGibibytes << 30);
+    assertThat(new JvmBudget(32, memoryGibibytes << 30, 30).createLocalEdgeOptions(heap))
+        .isEqualTo(isSmall ? JvmBudget.SMALL_INITIAL_HEAP : List.of());
   }
 
   @Test
