@@ -10,9 +10,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
-import java.util.Objects;
 
-/** Renders each key of the corpus as a page with two inputs: that key, and one of its account. */
+/**
+ * Renders each key of the corpus as a page with two inputs: one of its own, and one of its account.
+ * They are absent keys of another route, because an upstream route gives no access to stored keys.
+ */
 final class PageBackend implements AutoCloseable {
   private final HttpServer server;
   private final CandorClient client;
@@ -45,8 +47,8 @@ final class PageBackend implements AutoCloseable {
       Snapshot snapshot =
           client
               .openSession()
-              .getSnapshot(List.of(key, "/balances/" + PathPattern.getSegment(key, 1)));
-      byte[] body = Objects.requireNonNull(snapshot.getEntry(key).body());
+              .getSnapshot(List.of("/inputs" + key, "/inputs/" + PathPattern.getSegment(key, 1)));
+      byte[] body = Corpus.createBody(key);
       exchange.getResponseHeaders().set("Candor-Inputs", snapshot.inputs());
       exchange.getResponseHeaders().set("Content-Type", "application/octet-stream");
       exchange.sendResponseHeaders(200, body.length);

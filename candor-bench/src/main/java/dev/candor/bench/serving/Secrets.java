@@ -68,7 +68,7 @@ final class Secrets {
           write_token_file: %1$s/token
           admin_token_file: %1$s/token
           jwt: {jwks_file: %1$s/jwks.json, issuer: bench, audience: candor}
-        routes: [{path: "/*/{id}/**", access: %3$s%4$s}]
+        routes: [{path: "/inputs/**", access: public}, {path: "/*/{id}/**", access: %3$s%4$s}]
         """
         .formatted(
             directory,
