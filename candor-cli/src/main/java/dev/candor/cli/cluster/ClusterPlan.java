@@ -223,7 +223,12 @@ final class ClusterPlan {
     }
     return createSpec(
         List.of(origin),
-        createJavaOptions(options.originHeap, MAX_ORIGIN_HEAP_BYTES, 1, JvmBudget.SMALL_INITIAL_HEAP, options.originJavaOptions),
+        createJavaOptions(
+            options.originHeap,
+            MAX_ORIGIN_HEAP_BYTES,
+            1,
+            JvmBudget.SMALL_INITIAL_HEAP,
+            options.originJavaOptions),
         arguments);
   }
 
@@ -260,14 +265,16 @@ final class ClusterPlan {
   }
 
   private List<String> createJavaOptions(
-      @Nullable ByteSize heap, long maxDefaultBytes, int hostedNodeCount, List<String> initialHeapOptions, List<String> overrides) {
+      @Nullable ByteSize heap,
+      long maxDefaultBytes,
+      int hostedNodeCount,
+      List<String> initialHeapOptions,
+      List<String> overrides) {
     List<String> defaults =
         budget.createJavaOptions(
             heap != null ? heap : budget.computeHeap(maxDefaultBytes),
             (double) hostedNodeCount / nodes.size());
-    return Stream.of(defaults, initialHeapOptions, overrides)
-        .flatMap(List::stream)
-        .toList();
+    return Stream.of(defaults, initialHeapOptions, overrides).flatMap(List::stream).toList();
   }
 
   private ProcessSpec createSpec(

@@ -24,7 +24,9 @@ final class JsonEscaper {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** For each byte, its JSON form in little-endian order, and that form's length in the top byte. */
+  /**
+   * For each byte, its JSON form in little-endian order, and that form's length in the top byte.
+   */
   private static final long[] FORMS = new long[1 << Byte.SIZE];
 
   private static final FastThreadLocal<byte[]> OUTPUT =
