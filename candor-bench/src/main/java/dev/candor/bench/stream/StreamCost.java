@@ -60,7 +60,7 @@ public final class StreamCost {
     double seconds = (loop.getNanos() - startNanos) / 1e9;
     StringBuilder table =
         new StringBuilder(
-            "edges  gateways  children  interval ms    objects  invalidations/s  B each  control %  history MB  core %\n");
+            "edges  gateways  children  interval ms    objects  invalidations/s  B each  control %  history MB  max packets/s in, out  core %\n");
     for (List<Node> edges : processes) {
       table.append(formatRow(edges, edges.stream().map(increases::get).toList(), seconds));
     }
@@ -148,7 +148,7 @@ public final class StreamCost {
     double streamBytes = increases.stream().mapToDouble(Metrics::getStreamBytes).sum();
     return String.format(
         Locale.ROOT,
-        "%5d  %8d  %8.1f  %11.0f  %,9.0f  %,15.0f  %6.2f  %9.1f  %10.1f  %6.2f%n",
+        "%5d  %8d  %8.1f  %11.0f  %,9.0f  %,15.0f  %6.2f  %9.1f  %10.1f  %,14.0f %,6.0f  %6.2f%n",
         edges.size(),
         gatewayCount,
         childCount / edges.size(),
@@ -158,10 +158,26 @@ public final class StreamCost {
         streamBytes / invalidationCount,
         100 - 100 * sumCounter(increases, "candor_mesh_bytes_total.received.delta") / streamBytes,
         historyBytes / 1e6 / edges.size(),
+        findMaxPacketCount(increases, "received") / seconds,
+        findMaxPacketCount(increases, "sent") / seconds,
         100
             * increases.getFirst().getCounter("process_cpu_seconds_total")
             / seconds
             / edges.size());
+  }
+
+  /** Returns the datagrams and TCP frames in {@code direction} of the edge that has the most. */
+  private static double findMaxPacketCount(List<Metrics> increases, String direction) {
+    String prefix = "candor_mesh_packets_total." + direction;
+    return increases.stream()
+        .mapToDouble(
+            metrics ->
+                metrics.counters().entrySet().stream()
+                    .filter(counter -> counter.getKey().startsWith(prefix))
+                    .mapToDouble(Map.Entry::getValue)
+                    .sum())
+        .max()
+        .orElseThrow();
   }
 
   private static double sumCounter(List<Metrics> increases, String name) {
