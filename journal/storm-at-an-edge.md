@@ -1,7 +1,7 @@
 # What a storm costs an edge
 
 A storm of 3 million keys cost an edge process with 150,000 objects 0.1 to 0.2 s of CPU. With 191 edges on a host, that ends their leases. The target is 0.02 s
-with 20,000 objects. **It is not shown to be met:** the stages below now take 12 to 34 ms, without sockets, TLS and the collector.
+with 20,000 objects. **It is not met:** with sockets, TLS and the collector, a storm takes [36 to 42 ms](#a-packed-process) among edges that all hold slots.
 
 ## Roofline (estimated)
 
@@ -41,6 +41,37 @@ The cost is 4% to 6% more bytes in a storm. At a density of 0.04 a set is 12% ab
 - Probing from a ratio of 1: 35 ms against 29 at 100 commits, in one run.
 - `bench stream --storms` could not resolve the change on four busy cores. With six processes, a storm's added CPU ranged from -90 to 340 ms, probably from the compiler. With ten edges
   in one process, and both versions at once, the origins fell behind. It needs an idle machine and `--separate-edges 0`, so that edges share their compiled code.
+
+## A packed process
+
+191 edges on 8 cores still lost their leases in storms ([ladder.md](ladder.md)). We profiled `candor bench stream --storms` with `perf`, on 5 cores that also ran the synthetic origins, at a load of 35 to 70.
+With 300 objects, a storm cost an edge about 17 ms, spread thin: 3 to send, 2 to receive, 3 to parse each set twice, 1.4 to probe, 2 in slot logs and 2.4 in the collector. With 20,000 objects, decoding and filtering added 26 ms.
+The ladder's 14% for the filter fits the steady rows, at 3.9 ns an ID. One cost was not linear: while origins lagged, `AppliedVector.update` took 11% of the process.
+
+| Change | Its own effect |
+| --- | --- |
+| Each shard's constraints are linked, and an update stops at the first that is blocked. It had scanned the whole queue several times for each message, and copied it | 11% of one saturated profile before, and 2.2% of one after. Their lags differed, and another profile before had 0.7%, so the gain is not isolated |
+| The filter hashes an ID once, and takes its four bits from a table | 27.7, 29.8, 32.1 ms before; 22.7, 24.1, 27.2 after |
+| An Elias-Fano block decodes its buckets, and then four lows a load | With the row above: 15.2, 17.7, 18.0 ms |
+| A gateway merges the storm rows of each shard in a push, if all its subscribers request 25 ms or more | Four ticks a row: 7.3, 7.4, 7.8 ms, because the index now probes. An edge receives 4.2 MB, not 5.1. The gateway spends about 1.6% of a saturated process of 150 edges on it |
+
+The times are those of a scratch loop that applies 3 million IDs to 20,000 objects: the best of 120 rounds, in three runs of all variants at once. With a million objects and the steady stream's rows, the filter's change is within the noise (28 to 30 ms a million IDs before, 24 to 36 after).
+
+Merged rows are coarser, so a value that was fetched during the storm may need [a revalidation](../docs/promises.md). That is why the steady stream and hosts with few edges keep every tick. A log kept 160 rows a shard whatever their size, which would be 16 s of a long storm, so a full log now keeps 1,600 ticks.
+With every push of every gateway merged, at an interval of 38 ms, 500 simulator seeds showed no violation.
+
+Whole processes, alternately, with the push interval of both builds raised to the 38 ms of a host with 191 edges. Each figure is the median of the last seven of nine storms, in ms an edge:
+
+| `--separate-edges 0 --storms 9` | 0.9.0 | With all four changes |
+| --- | --- | --- |
+| `--edges 24 --objects 20000`: two gateways, and 22 edges with about nine slots each | 62, 51, 55 | 42, 36, 36 |
+| `--edges 64 --objects 300`, one run | 18 | 17 |
+
+**The fleet's edges had few objects, and for those no gain is shown.** Single storms range from -8 to 110 ms, probably with the collector's cycles.
+
+- 150 edges saturate these cores together with the origins and the profiler, so those runs gave profiles but no times.
+- TLS is already native, with records of the largest size, and took 4% of the process. The frame decoder's buffer copies were 1.6% of the process, and were left.
+- A filter of each leaf's cache at its parent is the only change that would remove the bytes. It touches the read rule, and was not built.
 
 ## Not done
 
