@@ -120,3 +120,19 @@ No flag removes it. Seconds from the start command until the last shard served, 
 | 15.3, 13.7 | 12.5, 12.7 | 12.1 | 13.7 | 9.8 |
 
 Each of these gives up steady-state speed or gains nothing, so the defaults stay.
+
+## A host that drops every packet
+
+With [thirty regions](ladder.md#thirty-regions), writes resumed 2.5 to 4.8 s after an origin host was cut off. Two causes were found by reading: a new leader could [hand over at once](leader-placement.md#leaders-circled),
+and the load generator ignored a redirect's `Location`, and so could wait a second time for the lost replica. Their gains were not measured separately. The figures below are from `a1e26efa` or just after it.
+
+| Set-up | Longest gap in writes, ms | In new values at an edge |
+| --- | --- | --- |
+| `rehearse.py`: three origin hosts with a leader and two followers each, TLS, 300 writes a second, no delay; each host cut once | 641, 553, 552 | 465, 551, 552 |
+| Simulated: 24 shards with aggregators, up to 256 ms, 1% loss; four replicas cut, one or two of them aggregators | | 591, 570, 536 |
+| The fleet, one cut | 1,388 | 1,293 |
+
+**The fleet still misses the target of 1 s.** Its successors served within 0.7 s. A client leaves a silent leader after 500 ms, and then connects to a replica whose write path may be cold; we attribute the rest to that, without a trace.
+
+The namespaces showed one more fault: a probe of the lost replica failed after 4 s or more, not 2 s. `SSLSocket.close` reads once more, for the socket's whole read timeout, which is 60 s after an append.
+It delayed no election. `ReplicaLinks` now shortens the timeout before it closes a socket.

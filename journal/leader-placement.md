@@ -43,3 +43,16 @@ The figures are from seconds 35 to 55 of the load, one run each.
 | 0.8.0 without pauses | 13.8 | 20.7 | 46 |
 
 The successor's write path was still being compiled. On a fleet the load generator shares the first leader's machine, so its own pauses stay in the measured latency.
+
+## Leaders circled
+
+With [thirty regions](ladder.md#thirty-regions), 64 shards had 181 handovers in nine minutes. A leader takes 0.4 of its machine's 8 cores, so a return to the preferred replica gains little.
+
+| Cause | Change |
+| --- | --- |
+| A replica that had yielded for short delays counted as quiet after 30 s | It keeps its level for 10 minutes. **That was not enough**: the next fleet had 143 handovers in its first five minutes, 70 of them for the preference |
+| The kept level is a leader's, but the successor compares it with its own threefold one, and so handed back after 10 s | Each replica remembers whether the preferred one lacked CPU time when it last led, and then waits 10 minutes |
+| A handover for the preference went to the fittest follower, which then handed over again | It starts only if the preferred replica would be the successor |
+| A new leader counted an advantage from before its election, which could be the lost leader's | The 2 s begin at the election |
+
+`LeaderFitnessTest` covers all but the third, which we found in the fleet's logs and which has no test.
