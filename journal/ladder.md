@@ -117,7 +117,8 @@ In a storm the machines are busy, so each edge must get less to do. Half of the 
 **Do 64 shards of three replicas feed 30 regions, in a storm, after the loss of an origin host and through a partition?** One machine cannot run 192 replicas at this load, or show the packets that each region costs an origin host.
 The fleet has 45 origin hosts on three sites, a collector, and one host of four edges for each region, on eight sites.
 
-**Not yet.** [The manual](../docs/performance.md#thirty-regions) has the figures, from `1cfa3a46`; the fleet took 154 core-hours. No run gave a wrong answer, and at least 99.99% of the reads were served without a fault. But each run had a few reads that timed out, which violates convergence.
+**Not at `1cfa3a46`.** That fleet took 154 core-hours. No run gave a wrong answer, and at least 99.99% of the reads were served without a fault. But each run had a few reads that timed out, which violates convergence.
+The steady excess p99 was 259 and 162 ms. After the loss of an origin host, writes resumed in 2.5 to 4.8 s, and the last edge had a new value after 8.9 s.
 
 - **Handovers.** Leaders changed 181 times in nine minutes, because they [leave machines with steal](leader-placement.md) and return. All 11 refusals that the first three runs printed, in three groups, began within about half a second of a handover. With one handover every 3 s, that may be chance.
 - **A lost origin host** took far longer than on one machine, where writes resumed in 859 ms. It was not traced. A first attempt does not count, because the cut came after the benchmark's window.
@@ -129,6 +130,38 @@ An origin took 0.39 to 0.40 cores, and an edge 0.33: four edges hold all 64 shar
 
 Since then, a snapshot whose tick has left the new leader's history restarts, leaders hand over less often for CPU time, and fitness is current after an election.
 Each cause was reproduced on one machine. **Are those the causes of the timeouts and of the slow failover on separate machines, and which hosts set the tail of the excess?** The fleet is the same.
+
+**They were, and steady load now passes, but the step as a whole does not.** Each plan had a run with a few refusals, and each time for another cause. The fleet took 471 core-hours, 220 of them for the partition.
+No run gave a wrong answer, and every run failed the write guard. These are all the runs, in their order. Times are p99 in ms.
+
+| Commit | Run | Refused, of the reads | Violations | Window | Excess | Write | Highest steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `f0234739` | Steady, the first load | 2 of 299,780 | 1 | 443 | 315 | 308 | 63% |
+| | Steady | 0 of 450,162 | 0 | 208 | 120 | 2% failed | 62% |
+| | Storms | 0 of 359,798 | 0 | 383 | 255 | 242 | 58% |
+| | Steady | 0 of 448,887 | 0 | 157 | 105 | 45 | 53% |
+| | Steady | 0 of 449,706 | 0 | 183 | 75 | 44 | 54% |
+| | An origin host lost | 0 | 0 | 177 | 76 | 56 | 40% |
+| | A region cut off for 20 minutes | 51 of 18.3 million, elsewhere | 1 | 295 | 244 | 65 | 37% |
+| `e9823507` | Steady, the first load | 12 of 301,098 | 6 | 409 | 350 | 1.2% failed | 68% |
+| | Steady | 0 of 448,654 | 0 | 239 | 213 | 72 | 69% |
+| | Storms | 62 of 360,043 | 18 | 583 | 545 | 1.7% failed | 63% |
+| The same, with two edge hosts replaced | Steady | 0 of 300,027 | 0 | 249 | 151 | 488 | 52% |
+| | Steady | 0 of 449,731 | 0 | 153 | 62 | 50 | 19% |
+| | Storms | 10 of 358,801, and 291 polls | 4 | 405 | 304 | 245 | 22% |
+
+| Refusals | Cause | State |
+| --- | --- | --- |
+| At `f0234739` | Handovers. In the partition's first ten minutes, one of 95 refused 49 reads: its successor was cold, on a host that had about 60% steal in earlier runs. Leaders also circled every 10 s | `e9823507` repeats unacknowledged values before a handover, and stops the circling. None of its 60 handovers under load refused a read, which is too few to show a fix of one in 95 |
+| 12 and 62 | Each on one of two edge hosts with 62% to 69% steal. Those two were also the last for 493 of 500 writes of the steady run | We replaced them, and ran the plan once more |
+| 10, in a storm | One region with 19% steal answered `overloaded` for 1.1 s, on at least three shards, because their leaders reported a queue of over 450 ms in its value logs | Open. Our guess is that the storm's own packet loss drops a nearly idle log to its delivered rate, from which one 50 KB value is too much. We did not record the rates |
+
+The failed writes of the table were those of load generators on hosts with over 59% steal. The step with eight full regions was not started, since this one had violations.
+
+## One region, with merged storms
+
+Since the run with 1,337 edges, gateways merge a storm's rows for hosts with many edges, and an edge decodes and filters them in fewer instructions. One machine cannot show what a host's packets add.
+**Do 191 edges on a host now serve through a storm, and if not, do 96?** The fleet is that of the first step, and grows to 14 edge hosts only for the second question.
 
 ## Twelve edges on one machine, beside 0.6.0
 
