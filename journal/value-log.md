@@ -230,6 +230,17 @@ loss it takes 2.4 Mbit/s, and TCP 0.55.
 so on a short path two late reports were a standing queue. With 60% of the reports 100 ms late, `RateControllerTest` fell below twice the minimum rate in 99 of 100 seeds at 1 ms, and 38 at 93 ms. With an
 interval of at least 250 ms it is under 3. The audit's run recorded no causes, so this is its likely cause, not a proven one.
 
+**A burst of loss also looks like a narrow link.** In a storm on the fleet, one region refused misses as overloaded for 1.1 s. That run recorded no rates, so the cause is a guess.
+In a variant of `LogTransportTest`, a log of 200 KB/s on a link of 1 Gbit/s lost half of its packets for a while. These figures are simulated, from one seed:
+
+| After heavy loss, the rate falls to | Lowest rate after a burst of 0.3; 0.6; 1 s, KB/s | A new log on the narrow link: time to its capacity; p99 delay in the first 11 to 13 s |
+| --- | --- | --- |
+| 0.8 of the delivered rate (kept) | 145; 71; 65 | 1.3 s; 2.2 s |
+| At least a quarter of the last rate | 524; 524; 158 | 1.9 s; 3.8 s |
+| At least half of it | 2,097; 2,097; 1,048 | 2.9 s; 4.1 s |
+
+At 70 KB/s, one value of 50 KB exceeds the 450 ms of queueing at which misses are refused. Both limits prolong the flood of a narrow link after each change of leader, so neither was kept.
+
 ## An hour of orders
 
 ```sh
