@@ -42,6 +42,12 @@ public final class FrameLog {
   /** Bounds the input of one merge, and with it the stall of this thread, to milliseconds. */
   private static final int MAX_READ_BYTES = 256 << 10;
 
+  /**
+   * The IDs of one shard in 150 ms of a storm. Dense IDs take few bytes, so bytes alone do not
+   * bound the time of a merge.
+   */
+  private static final int MAX_OPEN_MERGE_ID_COUNT = 8_192;
+
   private static final int BULK_BYTES = 8 << 10;
 
   private static final int ROW_BITS = Integer.numberOfTrailingZeros(DeltaFrame.MAX_ROW_COUNT);
@@ -155,7 +161,7 @@ public final class FrameLog {
 
   /**
    * Replaces the open rows of each shard that has a large one by their merge, unless they span more
-   * than {@link #SLACK_TICKS}.
+   * than {@link #SLACK_TICKS} or have more than {@value #MAX_OPEN_MERGE_ID_COUNT} IDs.
    */
   public void mergeOpenRows() {
     Map<Integer, List<DeltaRow>> rowsByShard =
@@ -166,6 +172,7 @@ public final class FrameLog {
       boolean isMerged =
           rows.size() > 1
               && rows.stream().anyMatch(DeltaRow::isLarge)
+              && rows.stream().mapToLong(DeltaRow::getIdCount).sum() <= MAX_OPEN_MERGE_ID_COUNT
               && rows.stream().allMatch(row -> toTick - row.fromTick() <= SLACK_TICKS);
       openRows.addAll(isMerged ? List.of(DeltaRow.merge(rows)) : rows);
     }

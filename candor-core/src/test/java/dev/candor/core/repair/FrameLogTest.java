@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameLogTest {
@@ -224,18 +225,15 @@ class FrameLogTest {
     assertThat(log.readSince(0, 59_000)).isEmpty();
   }
 
-  @Test
-  void openRowsAreNotMergedWithALongGap() {
-    Delta gap = createDelta(0, 100, 60_000, createRandomKeys(20_000));
-    log.append(DeltaRow.of(gap));
+  @ParameterizedTest
+  @CsvSource({"59990, 8000, 1", "100, 8000, 2", "59990, 9000, 2"})
+  void openRowsAreMergedUnlessTheyHaveManyTicksOrIds(long fromTick, int keyCount, int rowCount) {
+    log.append(DeltaRow.of(createDelta(0, fromTick, 60_000, createRandomKeys(keyCount))));
     log.append(createRow(60_000, 60_010));
 
     log.mergeOpenRows();
 
-    assertThat(log.sealRows(true))
-        .flatMap(DeltaFrame::listRows)
-        .map(DeltaRow::toTick)
-        .containsExactly(60_000L, 60_010L);
+    assertThat(log.sealRows(true)).flatMap(DeltaFrame::listRows).hasSize(rowCount);
   }
 
   @Test
