@@ -77,3 +77,19 @@ In a new leader's first 0.8 s, the compiler had 40% of the samples and HTTP 28%.
 
 **The limit of 1.1 s is missed:** the main thread alone takes 1.1 to 1.3, in class initializers. **So is that of 10 s for nine replicas on one core,** which took 64 s. There the first shards' warm-ups still begin before the last shard serves.
 These runs used a script with the benchmark's layout.
+
+## Version 0.10.0
+
+A profile of storms of 470,000 keys gave the flush a fifth of all samples. A quarter of that was the sort's reading of keys: one pass over the buffer for every 4 key bytes, and one for the first byte.
+`KeySort` now copies 24 bytes of each key once, and an entry records its first byte. The sort takes 48 B of the heap for a key, but only while it runs.
+
+| Thread CPU in ns a key of one replica; 200,000 keys of 22 B, three alternating runs | 0.9.0 | Now |
+| --- | --- | --- |
+| Sorting | 504, 684, 654 | 282, 230, 288 |
+| Appending, now to an [index outside the heap](bugs/bulk-load-exhausts-a-small-heap.md) | 109, 135, 131 | 158, 127, 138 |
+
+| Tried, and not kept | Result |
+| --- | --- |
+| Prefetching a flush's records from arrays of offsets, with fewer reads of the index | Writing the table took 866, 769 and 737 ns, against 638, 766 and 818 |
+| Huge pages for the buffer, through glibc's tunable | Better in one of two runs, and worse in the other |
+| Not built: the processor's CRC-32C in Ratis's log, which computes it in Java | About 0.45 us a key over three replicas |
