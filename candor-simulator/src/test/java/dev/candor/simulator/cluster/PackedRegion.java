@@ -35,13 +35,17 @@ final class PackedRegion {
 
   /** Starts only the origins. */
   PackedRegion(int hostCount, int edgesPerHost, int shardCount, long seed) {
+    this(hostCount, edgesPerHost, shardCount, 30, seed);
+  }
+
+  PackedRegion(int hostCount, int edgesPerHost, int shardCount, int tickMillis, long seed) {
     random = new SplittableRandom(seed);
     Packing packing = new Packing(edgesPerHost, edgesPerHost, 0);
     cluster =
         new Cluster(
             new ClusterSpec(
                 List.of(0, hostCount * edgesPerHost),
-                new ClusterSpec.Origins(shardCount, 1, 1, 30, 2 * MILLISECOND),
+                new ClusterSpec.Origins(shardCount, 1, 1, tickMillis, 2 * MILLISECOND),
                 new Geography(0.5, 1_000_000_000, 0),
                 EdgeSettings.DEFAULT,
                 1_000,

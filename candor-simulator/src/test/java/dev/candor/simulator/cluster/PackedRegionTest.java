@@ -129,7 +129,7 @@ class PackedRegionTest {
   /** With this many edges on a host, the gateways merge the rows of a storm. */
   @Test
   void fullHostKeepsItsLeasesAndDropsEveryOldValueInAStorm() {
-    PackedRegion full = new PackedRegion(1, 150, 1, 1);
+    PackedRegion full = new PackedRegion(1, 150, 1, /* tickMillis= */ 10, 1);
     full.cluster.startEdges();
     full.scheduler.runFor(5 * SECOND);
     writeStorm(full, (byte) 1);
