@@ -58,6 +58,7 @@ The ladder's 14% for the filter fits the steady rows, at 3.9 ns an ID. One cost 
 The times are those of a scratch loop that applies 3 million IDs to 20,000 objects: the best of 120 rounds, in three runs of all variants at once. With a million objects and the steady stream's rows, the filter's change is within the noise (28 to 30 ms a million IDs before, 24 to 36 after).
 
 Merged rows are coarser, so a value that was fetched during the storm may need [a revalidation](../docs/promises.md). That is why the steady stream and hosts with few edges keep every tick. A log kept 160 rows a shard whatever their size, which would be 16 s of a long storm, so a full log now keeps 1,600 ticks.
+A shard with over 8,192 IDs in a push is not merged, because dense IDs take few bytes and much time.
 With every push of every gateway merged, at an interval of 38 ms, 500 simulator seeds showed no violation.
 
 Whole processes, alternately, with the push interval of both builds raised to the 38 ms of a host with 191 edges. Each figure is the median of the last seven of nine storms, in ms an edge:
@@ -81,4 +82,5 @@ A relay still decodes and sorts every key when it merges nine or more deltas for
 
 Thirteen mutations of `KeyIdIndex`, `ProbeList`, `BlockIndex`, `EliasFanoBlock` and `RunBlock` each fail `KeyIdIndexTest` or `KeySetTest`, which compare with a bit set or a hash set.
 Among them are an added ID that is not listed, a full list that is kept, unsorted probes treated as sorted, a bucket longer than the compared word, and a bucket that runs into the next block.
+Six mutations of the gateway's merge and the log's retention each fail `RelayTest` or `FrameLogTest`. A merge that drops IDs at first passed the storm of `PackedRegionTest`, whose ticks of 30 ms left nothing to merge.
 The check of a block's highest ID survived at first, and got its own test.
