@@ -44,6 +44,9 @@ final class LeaderLink {
   private long roundTripNanos;
   private boolean hasReportedIdle;
 
+  /** How long after its due time the last report was sent. */
+  private long reportDelayNanos;
+
   /** When the last answered report was sent, if its grant showed a timely owner. */
   private long timelyOwnerNanos = Stamps.NONE;
 
@@ -154,12 +157,26 @@ final class LeaderLink {
       recordBacklogs(received, nowNanos);
       rate.recordRoundTrip(
           nowNanos - received.echoNanos(),
-          context.peers().getRoundTripNanos(),
+          estimateLocalDelayNanos(nowNanos),
           received.log().sentCount(),
           MIN_EDGE_BYTES_PER_SECOND / context.assignment().getMaxSlotCount(),
           nowNanos);
     }
     slot.applyGrant(received, getCursor());
+  }
+
+  /**
+   * Returns how much of a report's round trip this edge may have caused. Pings show that only while
+   * it waits for a peer. A late report shows a long step of this thread, and one such step can
+   * delay the report's packet and another its grant.
+   */
+  private long estimateLocalDelayNanos(long nowNanos) {
+    long stepNanos = Math.max(reportDelayNanos, getReportDelayNanos(nowNanos));
+    return Math.max(context.peers().getRoundTripNanos(), 2 * stepNanos);
+  }
+
+  private long getReportDelayNanos(long nowNanos) {
+    return Math.clamp(nowNanos - getReportNanos(nowNanos), 0, Stamps.LEASE_NANOS);
   }
 
   /**
@@ -211,6 +228,7 @@ final class LeaderLink {
   void sendReport(
       Report.Standing standing, boolean hasPeer, @Nullable Peer successor, long nowNanos) {
     route.update(nowNanos);
+    reportDelayNanos = hasReportedIdle ? 0 : getReportDelayNanos(nowNanos);
     if (reportedEpoch != getEpoch()) {
       markActive(nowNanos);
     }

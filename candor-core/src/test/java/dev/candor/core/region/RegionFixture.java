@@ -375,7 +375,7 @@ final class RegionFixture implements ShardReader, MemberView {
     return key.hashCode() & 0xFFFFFFF;
   }
 
-  private long getNowNanos() {
+  long getNowNanos() {
     return TimeUnit.MILLISECONDS.toNanos(tick);
   }
 }
