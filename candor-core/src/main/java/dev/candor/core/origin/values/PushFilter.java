@@ -21,6 +21,16 @@ final class PushFilter {
   /** A spent budget must fill two segments before it is used, or each push would take a packet. */
   private static final int MIN_RESUMED_BYTES = 2 * LogSender.MAX_FRAGMENT_BYTES;
 
+  /** A tick with more candidates is a bulk change, such as a part of a storm. */
+  private static final int MAX_ORDINARY_COUNT = 256;
+
+  /**
+   * In a bulk change, an occasional key that is pushed only for an earlier read costs this multiple
+   * of its size. Few of them are read soon, and at the full budget they saturate the control
+   * threads of the owner and its followers (journal/storm-lookups.md).
+   */
+  private static final int BULK_COST_FACTOR = 4;
+
   private static final int INTEREST_BITS = 22;
   static final int BIT_COUNT = 1 << INTEREST_BITS;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
@@ -93,12 +103,14 @@ final class PushFilter {
     if (isSpent && budgetBytes < MIN_RESUMED_BYTES) {
       return List.of();
     }
+    boolean isBulk = candidates.size() > MAX_ORDINARY_COUNT;
     List<Fill> selected = new ArrayList<>();
     for (int index = 0; index < candidates.size(); index++) {
       int offer = candidates.getInt(index);
       int byteCount = offers.estimateBytes(offer);
       if (offers.isOccasional(offer)) {
         reservedBytes = Math.max(reservedBytes, capacityBytes / 2);
+        byteCount *= isBulk && offers.needsInterest(offer) ? BULK_COST_FACTOR : 1;
       }
       if (budgetBytes - byteCount >= reservedBytes) {
         budgetBytes -= byteCount;

@@ -10,7 +10,9 @@ import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,39 @@ class PushSelectionTest {
     assertThat(filter.selectByInterest(offers, periodNanos)).containsExactly(0, 1);
     assertThat(filter.selectByInterest(offers, 2 * periodNanos)).containsExactly(1);
     assertThat(filter.selectByInterest(offers, 3 * periodNanos)).isEmpty();
+  }
+
+  @Test
+  void bulkChangePushesAQuarterOfItsOccasionalKeys() {
+    int ordinaryCount = countPushes(PushPolicy.RECENT, 200, 1);
+
+    assertThat(ordinaryCount).isBetween(50, 70);
+    assertThat(countPushes(PushPolicy.RECENT, 500, 1)).isEqualTo(ordinaryCount / 4);
+    assertThat(countPushes(PushPolicy.ALWAYS, 500, 1)).isEqualTo(ordinaryCount);
+    assertThat(countPushes(PushPolicy.RECENT, 500, 2)).isGreaterThanOrEqualTo(2 * ordinaryCount);
+  }
+
+  /** Returns the pushes of the last of {@code tickCount} ticks that change the same read keys. */
+  private static int countPushes(PushPolicy policy, int keyCount, int tickCount) {
+    Value value = new Value(new Version(0, 1, 0), "", new byte[1_000]);
+    List<Fill> fills =
+        IntStream.range(1_000, 1_000 + keyCount)
+            .mapToObj(key -> new Fill("/" + key, new ShardReader.StoredVersion(1, value, 1), false))
+            .toList();
+    long nowNanos = TimeUnit.SECONDS.toNanos(1);
+    WriteBursts writeBursts = new WriteBursts();
+    PushOffers offers =
+        Stream.generate(
+                () -> new PushOffers(SealedChanges.of(fills), _ -> policy, writeBursts, nowNanos))
+            .limit(tickCount)
+            .toList()
+            .getLast();
+    PushFilter filter = new PushFilter(0);
+    fills.forEach(fill -> filter.addInterest(fill.key().hashCode()));
+    return filter
+        .selectByBudget(
+            offers, filter.selectByInterest(offers, nowNanos), 256 << 10, Long.MAX_VALUE, nowNanos)
+        .size();
   }
 
   private WriteBursts.Activity recordWrite(int bitIndex, long nowSeconds) {
