@@ -88,7 +88,7 @@ These ran in turn in the same processes. The interval of 2 ms had caused the slo
 | The same: read p50; p99, ms | 46, 38, 30; 357, 257, 218 | 3.8, 4.4, 7.2; 156, 159, 176 |
 | 300,000 reads/s: served | 72%, 76%, 73% | 87%, 99%, 85% |
 
-In storms, `37c6cb53` had a read p99 of 1.5 s or more and took 0.85 to 0.97 cores, while 0.6.0 stayed as here in its two runs without CPU steal. That looks like a regression between the two commits. It has not been bisected.
+In storms, `37c6cb53` had a read p99 of 1.5 s or more and took 0.85 to 0.97 cores, while 0.6.0 stayed as here in its two runs without CPU steal. The cause was [a key set that each lookup parsed again](storm-lookups.md). In later runs with CPU steal, `99084402` refused reads too.
 
 ## Each interface
 
