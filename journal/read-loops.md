@@ -90,17 +90,68 @@ These ran in turn in the same processes. The interval of 2 ms had caused the slo
 
 In storms, `37c6cb53` had a read p99 of 1.5 s or more and took 0.85 to 0.97 cores, while 0.6.0 stayed as here in its two runs without CPU steal. The cause was [a key set that each lookup parsed again](storm-lookups.md). In later runs with CPU steal, `99084402` refused reads too.
 
+## Options of the JVM
+
+Three edges shared four cores of a busy machine with three single copies and the load generator, under 4,000 writes a second, at `6f187ed9`. Each edge of a run had another option, and the options rotated, so each ratio is between edges of one run.
+
+`perf` found the same flat profile as above. At 12,000 reads a second an edge, 75% of them hits, the loops took 47%, the control thread 22%, the young collector 14% and the mesh thread 9%; the kernel had 19% of these.
+The largest method was the cache's hash lookup, with 5%. Such an edge needs 0.66 cores with 16 connections, and one with 1,500 reads a second 0.43: **most of a light load's cost is its wake-ups, not its reads.**
+In the first 15 s of a load, the two compilers take 0.2 cores more, and C2 stays near that for 40 s.
+
+| Option | Result at 1,500 reads a second an edge | Kept |
+| --- | --- | --- |
+| Transparent huge pages | The loops took 8%, 7%, 8%, 10%, 8% and 4% less. At 8,000 reads a second: 5% less, 2% less and 5% more | Yes |
+| The same for `malloc` (`glibc.malloc.hugetlb`) | With the former, 5% to 7% less in three runs, so nothing by itself | No |
+| An initial heap of 900 MiB in place of 128 MiB | The collector took 0 to 0.030 cores, with a mean of 0.015 against 0.022. In a load's first 15 s, 0.011 to 0.014 against 0.025 to 0.045 | Where `cluster up` is given a large heap. Deployed edges had it already |
+| An origin's limits on inlining, with and without its thresholds | C2 took 10% to 50% less from the 15th to the 38th second, and the warm loops 2% to 7% more | No: it saves two CPU seconds once |
+| No uncommon traps (`PerMethodTrapLimit=0`) | No less compilation | No |
+| Only C1 | A quarter less CPU in the first 15 s, and 30% to 40% more when warm | No |
+| `MaxTenuringThreshold=1`, at 8,000 reads a second | The collector took 0.043, 0.081 and 0.077 cores, against 0.057, 0.062 and 0.052 | No |
+
+Here only compiled code gets huge pages, because ZGC's heap is shared memory, for which these machines disable them. They would help it: a dependent load in 256 MB took 219 ns with them and 472 ns without, in one run of a C program.
+The slot logs take their pages from `malloc`, 16 KiB at a time, and get none either. Their lookups are 4% of an edge, so that was left.
+
+**The kept options save under a tenth, and the target of 0.3 cores needs over half.** Fewer wake-ups would take fewer busy threads at a light load, such as one loop that also does the control thread's work. That was not built.
+
 ## Each interface
 
-Hits a second from `h2load`, with TLS, 32 connections and one request on each, at an edge with two loops (one run, busy machine):
+`candor-bench/misses/interfaces.py` gave the edge's CPU time for a hit in us, with TLS, 16 connections and values that are JSON order books. Three runs of each build alternated on an idle machine; the later one was the change that became `3ba5b592`.
 
-| Request | HTTP/1.1 | HTTP/2 |
+| Request | 0.6.0, HTTP/1.1 | Later | 0.6.0, HTTP/2 | Later |
+| --- | --- | --- | --- | --- |
+| GET of 150 B | 28, 26, 26 | 28, 27, 28 | 52, 49, 55 | 57, 50, 50 |
+| Snapshot of two | 55, 50, 50 | 36, 31, 47 | 83, 77, 76 | 89, 67, 62 |
+| Page of 150 B | 27, 25, 27 | 28, 28, 24 | 56, 52, 59 | 53, 64, 55 |
+| GET of 200 KB | 241, 190, 234 | 196, 230, 210 | 290, 252, 375 | 248, 332, 312 |
+| Snapshot of two | 3,767, 3,502, 4,268 | 1,422, 1,586, 1,598 | 3,435, 3,115, 3,882 | 1,589, 1,611, 1,688 |
+| Page of 200 KB | 192, 210, 247 | 199, 229, 216 | 298, 288, 362 | 294, 327, 309 |
+| Watch event of 150 B, median delay in ms | 2.1, 2.6, 3.0 | 3.0, 3.4, 3.4 | 2.9, 3.0, 2.9 | 3.0, 3.1, 2.7 |
+| The same of 200 KB | 14.4, 10.3, 15.1 | 6.5, 7.5, 5.7 | 9.3, 8.5, 9.9 | 5.5, 6.1, 5.4 |
+
+**The worst gap was a snapshot of large JSON values.** With values that had no quotes it took 1,203 us in 0.9.0, and with order books 2,921, since each quote cost two buffer calls. `JsonEscaper` brought that to 1,569 (one run each, busy machine).
+By itself it takes 180 to 210 us for an order book of 200 KB, and 105 us for text without quotes. A table lookup for every byte took 180 to 250 for both.
+Keeping each version's escaped text was not built: it can be six times the body, and would need a budget.
+
+HTTP/2 costs twice as much for a small hit. Its profile is flat: a channel for each stream, and two conversions of the header fields. It has no direct path.
+The Java client uses HTTP/1.1. Its median was 0.38 and 0.57 ms for a small GET and snapshot, and 1.4 and 3.7 ms for large ones, against means of 0.16, 0.18, 0.40 and 1.7 ms from `h2load` (one run, busy machine).
+
+At a round trip of 300 ms, a 200 KB value and a small one each changed 50 times a second, and two edges each got 20 GETs of either and 20 snapshots of both a second. In two runs of 12 s at `6f187ed9`, none of 2,877 reads was refused.
+The slowest snapshot took 1.2 s in the first run, on cold JVMs, and 0.5 s in the second, with a p99 of 14 ms.
+
+The pipelined mix on one core reached 85,000 and 101,000 a second in 0.9.0, with 90% to 92% hits, against 82,000 and 119,000 at 0.8.0: no gain.
+
+## Misses, watches and a restart beside 0.6.0
+
+Three runs of each commit alternated on an idle machine. A run had all four programs at once, on separate cores, with three rounds of each.
+
+| Figure | 0.6.0 | `6f187ed9` |
 | --- | --- | --- |
-| GET of 150 B; a snapshot of two | 57,000; 56,400 | 56,000; 51,800 |
-| GET of 200 KB; a snapshot of two | 7,500; 2,500 | 6,700; 2,400 |
+| `measure.py regional`: us a miss | 237 to 387 | 186 to 327 |
+| `measure.py pages`: misses a second; ratio to nginx | 6,100 to 10,500; 0.73 to 1.17 | 7,900 to 10,900; 0.78 to 1.19 |
+| `measure.py watch`: event p50; p99, ms | 5.6 to 26; 21 to 559 | 6.1 to 9.6; 24 to 292 |
+| All three replicas of a shard killed and started under 1,500 reads a second: seconds until reads are served | 7.4, 6.2, 6.0 | 6.0, 5.3, 5.2 |
 
-The median hit took 0.3 ms, and 2.2 ms in the Java client, whose code was still cold; a miss took 3.1 and 5.4 ms. Pages and watches were not timed.
-The pipelined mix on one core reached 85,000 and 101,000 a second with 90% to 92% hits, against 82,000 and 119,000 at 0.8.0: no gain.
+The watch figure was 11 to 14 ms at 0.2.0. Since then an edge also renews each watch's stamp several times a second, and the benchmark's one Python thread reads those events too. How much of the tail is that client's was not measured.
 
 ## Rejected in the study
 
