@@ -153,6 +153,23 @@ Three runs of each commit alternated on an idle machine. A run had all four prog
 
 The watch figure was 11 to 14 ms at 0.2.0. Since then an edge also renews each watch's stamp several times a second, and the benchmark's one Python thread reads those events too. How much of the tail is that client's was not measured.
 
+## Hits on one core beside 0.6.0
+
+`bench serving` had been unable to start its page server, because the backend read each page's path as a stored key. These are its medians for 1 KiB in cleartext, with the first 15 s of the twelve edges that followed each run. The host withheld much CPU time in four of them.
+
+| Run | Build | Host's wait, core-seconds | Keys a second | Pages | nginx | Reads served in the first 15 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.6.0 | 741 | 38,900 | | 28,900 | 17% |
+| 2 | `3ba5b592` | 355 | timed out | | | 42% |
+| 3 | 0.6.0 | 70 | 49,700 | | 32,500 | 61% |
+| 4 | `3ba5b592` | 2 | 71,400 | 69,200 | 55,500 | 97% |
+| 5 | 0.6.0 | 7 | 67,300 | | 46,600 | 76% |
+| 6 | `3ba5b592` | 87 | 56,300 | 60,700 | 47,300 | 75% |
+
+The ratio to nginx was 1.35, 1.53 and 1.45 in 0.6.0, and 1.29 and 1.19 later. So one edge of each build then took turns on one core of a busy machine, for 20 rounds of 1 s under `wrk`.
+The later build's rate was 0.92 of the earlier one's (quartiles 0.85 and 0.96), and with new processes 0.97 (0.95 and 1.07). In the second pair, the kernel had 69.3% and 69.8% of the samples, so user code took no larger share.
+**Hits may be 3% to 15% slower than in 0.6.0, and no cause was found.** Twice nginx is out of reach while the kernel takes 70% of a hit.
+
 ## Rejected in the study
 
 | Option | Why |
