@@ -25,7 +25,12 @@
 A first draft took a checkpoint for current if it had its own state record. Format 6 has that record with version 5, so its PostgreSQL shards would not have started. Reading each release's source showed it.
 
 **Checks.** The fixtures of formats 2 to 8 open with 1 and 3 replicas. PostgreSQL shards written by 0.6.0 (1 and 3 replicas) and by 0.9.0 (1) followed their database after the upgrade, and an unchanged row kept its version.
-The other checkpoints are tested only from their bytes.
+
+A second model checked `ffd18622`. `43a08f9`, `98f15d6`, `b14e640` and `d1d01d8` each ran `cluster up` with PostgreSQL 15, with 1 and with 3 replicas, and this release opened all 8 directories with no step.
+In each, 97 rows and 20 HTTP keys kept their bodies and versions, and rows that changed while it was stopped, or later, were served. Backups with PostgreSQL were not run again.
+
+It also ran docs/deployment.md on five hosts, each a network and mount namespace: for a new cluster and with the upgrade from 0.6.0 at `9361d37b`, and with the upgrade from 0.9.0, host by host, at `ffd18622`.
+Every write got 204, both edges served every key, and the status was Healthy. `sysctl` was omitted, a script ran the units' commands with 400 MiB heaps in place of systemd, and only one host ran `aot-cache`.
 
 ## What cannot move
 

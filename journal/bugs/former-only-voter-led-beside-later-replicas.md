@@ -25,4 +25,4 @@ The offers arrive within `origin.witness_wait` only if the path works then. A wr
 An only voter whose host reboots while its learner is down has no leader until that returns. One whose settings already list a replica that it has not added is refused at its next start, as a single copy was before.
 About 130 lines were added to the product, and 10 removed.
 
-**Test.** All three cases of `FormerOnlyVoterTest` got the old value before.
+**Test.** All three cases of `FormerOnlyVoterTest` got the old value before. On real processes with default settings, an old disk that started three times beside a running second voter answered all 258 writes with 503, from its first one.
