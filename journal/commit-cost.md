@@ -93,3 +93,19 @@ A profile of storms of 470,000 keys gave the flush a fifth of all samples. A qua
 | Prefetching a flush's records from arrays of offsets, with fewer reads of the index | Writing the table took 866, 769 and 737 ns, against 638, 766 and 818 |
 | Huge pages for the buffer, through glibc's tunable | Better in one of two runs, and worse in the other |
 | Not built: the processor's CRC-32C in Ratis's log, which computes it in Java | About 0.45 us a key over three replicas |
+
+**The sort's gain, about 1 us a key over three replicas, does not show in a cluster,** where the host's load moves the total by 6. These are the [runs in the manual](../docs/performance.md#storms-at-an-origin), at a load of 30 to 64.
+They count all CPU time from the warm-up to the benchmark's exit, with the compiler and the fixed costs, so they do not compare with the 21 us above.
+
+| us a storm key, over three replicas | 0.9.0 | Now |
+| --- | --- | --- |
+| Total | 33.1, 28.7, 29.7 | 29.9, **34.8**, 28.7 |
+| Flushes | 5.8, 5.3, 5.1 | 5.2, **6.7**, 5.0 |
+| Ratis, with applying | 6.1, 5.0, 5.2 | 5.4, 6.1, 5.2 |
+| Compiler | 4.6, 4.4, 4.6 | 4.8, 4.5, 4.3 |
+| Compaction | 4.5, 3.3, 3.9 | 3.2, 5.4, 3.5 |
+| Mesh, commit, followers' receivers, HTTP | 7.7, 7.0, 7.0 | 7.3, 7.7, 6.9 |
+
+**The target of 5 us is missed, and no local change reaches it:** each of four parts costs about that much. On one core, the origins were about three quarters busy over a whole run, so the steady load leaves a storm little of its second.
+
+A fourth run of 470,000 keys beside 3,900 writes a second preceded these changes, and ran under `perf`. It refused no read either, but its storms took 8 to 9 s, 236 batches were repeated, and the write p99 was 142 ms.
