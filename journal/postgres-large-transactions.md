@@ -51,6 +51,12 @@ Each step alone, with one replica and one run each:
 The first three rows come from one pair of runs that switched all three steps. The last step gained nothing here, probably because a reader on saturated cores seldom blocks. On a machine with spare cores, a prototype that paused whenever the socket was empty halved the refusal.
 That rule was not kept: with TLS each row is a record, and `available` returns 0 after each.
 
+### On four cores
+
+[The manual](../docs/performance.md#large-postgresql-statements) has later figures. They are lower than those above, but the set-up differs (four cores, no background rows, no TLS), so they show no gain of the code.
+In a profile of a single copy, the thread that converts the rows and the commit thread had about equal samples. The largest parts were decoding the spool (29% of the first), formatting keys (22%) and bodies (21%), and writing records (25% of the second). Nothing was changed.
+The two refusals of another table were not traced.
+
 ## What failed
 
 **A leader change still refuses the other tables.** A graceful stop paused them for at least 4.7 s, the end of the measurement, while 470,000 rows were being stored, and for 1.9 s while that transaction was open. One without a large transaction refused nothing.

@@ -32,3 +32,15 @@ Continuing the sweep under a new leader would need the table in the checkpoint, 
 ## Tests
 
 `CollectionModelTest.truncationHidesOnlyTheRowsOfEarlierTicks` compares rows and books with a map, through a cache that follows the invalidations, at the current and the previous tick. `PostgresTruncateIT` runs under a `CommitHistory`.
+
+| Mutation | A test that failed |
+| --- | --- |
+| A put of a hidden key does not invalidate the absent-key ID | The model test, 6 seeds of 6 |
+| A sweep deletes keys that were written since | The same |
+| A rule that replaces a truncation invalidates no row | The same |
+| The end takes its own tick | The same |
+| The second index counts a hidden record as its member | The model test, 4 seeds of 6 |
+| The stream's lookups see hidden records | `PostgresTruncateIT.tableAndCollectionsAreServedWithTheLaterRowsWhileTheEarlierOnesAreDeleted`, in one build with the next |
+| A large transaction is deferred during a sweep | `PostgresTruncateIT.largeTransactionAfterItRestoresNoEarlierRow` |
+
+A single copy with a collection was stopped during a sweep of 99,999 rows, and its directory was started once with 0.9.0 and once with this release. Both refused the table during one copy, and then served the three sampled rows and the collection correctly.
