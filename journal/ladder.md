@@ -158,6 +158,11 @@ No run gave a wrong answer, and every run failed the write guard. These are all 
 
 The failed writes of the table were those of load generators on hosts with over 59% steal. The step with eight full regions was not started, since this one had violations.
 
+### After the fixes to the value logs
+
+On one machine, an owner's own long steps lowered its logs' rates, and caused the same `overloaded` ([storm lookups](storm-lookups.md)). That is fixed, and a storm now pushes fewer values.
+**Do the storms now pass in all 30 regions?** The fleet is the same, and runs the short plan once.
+
 ## One region, with merged storms
 
 Since the run with 1,337 edges, gateways merge a storm's rows for hosts with many edges, and an edge decodes and filters them in fewer instructions. One machine cannot show what a host's packets add.
