@@ -168,6 +168,11 @@ On one machine, an owner's own long steps lowered its logs' rates, and caused th
 Since the run with 1,337 edges, gateways merge a storm's rows for hosts with many edges, and an edge decodes and filters them in fewer instructions. One machine cannot show what a host's packets add.
 **Do 191 edges on a host now serve through a storm, and if not, do 96?** The fleet is that of the first step, and grows to 14 edge hosts only for the second question.
 
+## Eight full regions
+
+**Does anything grow with the number of regions of that size?** Neither one machine nor the two earlier fleets has large regions beside each other.
+The fleet of thirty regions grows to 14 hosts of 96 edges on each of the eight sites, which are 10,752 edges on 158 machines.
+
 ## Twelve edges on one machine, beside 0.6.0
 
 12 edges and 6 shards of 3 replicas share 32 cores, with TLS, a round trip of 100 ms and 23,400 writes a second. The runs alternated, with one load generator.
