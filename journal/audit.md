@@ -631,3 +631,56 @@ The reference benchmark's storms [violate convergence](../docs/performance.md) a
 
 **Not tested:** a crash at each chosen step of a replica change, since the faults fell at random times; changes with TLS, partitions or power losses; killed or partitioned processes of many edges;
 the handover of pages across a change of upstream or on a `jwt` route; `ttl` routes in a long partition under an independent checker; the example's page in a browser; one refetch and no blind serving; and `make audit` and simulator seeds.
+
+## The last check of 0.10.0
+
+A model that wrote none of the product read each change to the product since 0.9.0, and the five last commits of 0.9.0 that had had no second reader. It found no defect.
+It then ran 17 checks on real processes at `2e093e10`, with checkers other than the project's. Each ran once, on 2 or 3 cores of a machine with a load average near 85. **None found a violation.**
+
+Eight histories of stored keys had 519,403 reads, 23,950 writes and 48 faults: kills, stops, pauses, partitions, one-way cuts, delays and storms.
+They include replicas that move with TLS during partitions, a single copy that moves, processes of 4 edges that are killed and partitioned, 80 edges in storms, and a partial rolling upgrade from 0.9.0.
+
+| Promise | Cases |
+| --- | --- |
+| integrity; freshness | 1,010,533 each |
+| durability | Each written key, read at each edge after the last fault; 32,988 pairs of writes in order |
+| no blind serving | 10,409 |
+| causal order; no resurrection | 1,000,572 each; 140,764 with `Candor-After` |
+| consistent page | 621,902 inputs of snapshots and collections |
+| convergence; no coordinator | 51,266 reads over 10 s after a fault; 3,234 over 10 s into one |
+| one refetch | 247,687 bodies, of which 10 repeated near a fault; 2,978 requests without a fault |
+| refused, conditional and repeated writes | 1,997; 4,274; 1,903 |
+| A collection equals its members | 54,975 |
+| watches | Order 13,968, with 9,009 `changes` events and 1,946 splices; true heartbeats 54,103 |
+
+| Other run | Cases |
+| --- | --- |
+| Pages, twice, under 8 faults with partitions of 40 s | Freshness 24,245; order on one edge 24,290; consistent page 16,782; `Candor-After` 4,768; no blind serving 9,107; own user 2,107; convergence 2,663 |
+| `ttl` routes in those runs | Served while cut off 2,757; expiry 2,078; freshness with leases 6,297 |
+| 105 prefix purges in those runs | Freshness of their pages: 1,318 strict and 2,126 `ttl` |
+| Blue-green changes of `upstream`, by 7 reloads and 5 restarts that hand pages over | Present upstream 11,603; own user on a `jwt` route 5,114; no token 1,723 |
+| PostgreSQL against SQL, three times, with 5,879 commits, DDL, 47 TRUNCATEs and 24 faults | 25,250 served reads and snapshots, with 24,164 answers of collections or their rows; commit order across shards 11,450 |
+| Killed origins of 0.6.0 (3 replicas) and 0.9.0 (single copies), opened twice by this release | 2,111 keys with their versions, 3,600 rows and 160 repeated writes, a third of the rows before the upgrade; no table was copied |
+| A former single copy on its old disk and settings, after 1, 9 and 40 s | It refused all 993 reads and 993 writes |
+
+The PostgreSQL runs check liveness only at their end, and their edges refused 40% of the reads, during faults, copies and a lack of CPU time.
+At `e9823507`, one shard of 3 replicas on 3 cores refused 0.2% without faults and 0.5% while its leader moved twice, all as `row_withheld` during large transactions.
+The histories' checker rejected each of four kinds of falsified record. The other checkers had no such control.
+
+**Mutations.** 67 of those in [mutations.md](mutations.md) were written again from their descriptions, and 10 were added for `ttl` pages, truncations, parsed key sets, the applied vector and listed columns.
+At `fca5fb0d`, which has the same code, each failed a unit test. The others were not run, among them those of aggregators and most of the write path and of replica changes.
+
+One check was stricter than the promise, and failed twice on 0.9.0. An edge had just rejoined after 16 s, and was cut off again while a read of a purged `ttl` page waited. It served the page once its lease had lapsed, as the docs permit.
+The check now needs a served snapshot both before and after such a read.
+
+| Test | Judgement |
+| --- | --- |
+| `removalOfAWrittenPartitionCopiesOnlyItsTable` | Weaker. The origin now reads the partition's first write before the removal, because an earlier removal copies similar tables again. That is the cost of a fixed wrong answer |
+| `PostgresCollectionsIT` | It no longer requires a copy after a large TRUNCATE, which needs none |
+| `deadReplicaIsReplacedAtAnotherAddress` | Its last read needs the new replica's vote. It compares one of its 40 keys |
+
+**Still broken:** the README's known issues. A disk from a time with one voter also still leads if its settings are as old and no node reaches it; the promises list that as a limit of a single copy.
+
+**Not tested:** power losses that drop unsynced writes, clock steps, HTTP/2, aggregators and separate machines; a crash at each chosen step of a replica change or of the store's migration; a migration from formats before 0.6.0's.
+The fixes for listed columns, for a partition's first write and for a standby's twin were read, and not run on real processes. No metric shows whether the gateways merged rows in the run with 80 edges.
+`make audit` and the simulator's seeds are not part of this check.
