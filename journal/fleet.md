@@ -164,3 +164,45 @@ The overload runs had no violation of "one refetch", with [the fix for starved o
 preloaded its shards for another 38 s. Reads then returned versions that no recorded write had produced. The five listed violations are of that worker's shard, and their keys and times
 match its progress; the history was not kept, so the other 58 are attributed by inference. The collector now waits for every worker that preloads.
 That run's speeds were like the second's: an excess p99 of 575 ms and a write p99 of 96.
+
+## The reference fleet at 218e862
+
+**Every run in this section failed the write guard, so its speeds are only indicative.** One run violated convergence, as marked.
+
+130 virtual machines on four sites, with default settings, TLS, MTU 1,500, 1% loss and the round trips of
+`candor-bench/fleet/round-trips.txt`: a collector, 33 8-core origin machines, and 96 2-core machines with one edge each.
+Each also runs its share of the load generator and a user-space packet tunnel. The clock error was 4 to 17 ms on symmetric links.
+Before the load, a program that only forwards the stream reached the last edge machine in 23 ms at p99.
+
+The machines were shared, and five edge machines lost 43% to 52% of their CPU time to other tenants. The slowest edge sets the window:
+those five had an excess p99 of 118 to 516 ms, and the median edge about 42. An earlier commit, on machines selected for low CPU steal,
+had [much shorter tails](#the-reference-fleet). No run compares the two commits on the same machines.
+
+```sh
+# start
+--shards 64 --replicas 3 --regions 4 --fill-logs
+# run
+-- --keys 80000000 --writes 250000 --reads 25000
+```
+
+The commit is `218e862`. Times are p99 in ms, from one run of each scenario. The steady runs lasted 30 s after 60 and 80 s of warm-up;
+the figure in brackets is from the second, without the two slowest edge machines of each region. A probe that is not seen everywhere within 5 s is not measurable.
+
+| Figure | Target | Measured | Result |
+| --- | --- | --- | --- |
+| Stale window; excess | excess 50 | 629 (327); 524 (261), with a median of 112 (38) | missed |
+| Excess of (write, edge) pairs: p50; p99; p99.9 | | 12 (11); 90 (48); 303 (106) | |
+| Time to visible everywhere | window + 50 | 1,134 (562) | missed |
+| Read of a key that the region read recently | 30 | 324 (124), with a median of 9 (8) | missed |
+| Any other read, less its round trip | 50 | 365 (158) | missed |
+| Snapshot of recent keys; any other, less its round trip | 175; 175 | 511 (194); 682 (277) | missed |
+| Write | 25 | 110 (112) | missed |
+| Mesh bytes per invalidation | 4 | 3.9 (3.7) | met |
+| Reads served at 25,000; 62,500; 125,000 a second | 99.9% | 99.99% (100%); 99.5%; 71% | missed from 62,500 |
+| 250,000 reads/s: served; hits; refusals | 80% of the best rate; 50; 100 | 62,000 a second (the best was 94,000); 1,495; 1,972; leases lapsed | missed |
+| 3 storms of 3 million keys: worst acknowledged; excess; served | 1,000; 300; 99.9% | 3,527; median 424, p99 not measurable; 97.7% | missed |
+| 5% of the edges paused for 10 s: served elsewhere; excess | 99.9%; 100 | 99.6%; median 110, p99 not measurable | missed |
+| 5% killed | The same | 99.3%; median 86, p99 not measurable | missed |
+| An origin machine killed, another paused: writes resume; every edge has a new value (worst) | 1,000 | 735; 1,474. **429 refusals violated convergence** | missed |
+
+The median machine is 59% busy at 25,000 reads/s. [An earlier section](#the-reference-fleet) has the profile.

@@ -163,15 +163,56 @@ The failed writes of the table were those of load generators on hosts with over 
 On one machine, an owner's own long steps lowered its logs' rates, and caused the same `overloaded` ([storm lookups](storm-lookups.md)). That is fixed, and a storm now pushes fewer values.
 **Do the storms now pass in all 30 regions?** The fleet is the same, and runs the short plan once.
 
+**Yes.** At `fca5fb0d`, none of 1.1 million reads was refused, and the steady excess p99 was 109 and 102 ms, although one edge host had 60% steal. [The manual](../docs/performance.md#fleets) has the figures.
+This was the fourth run of the plan on this layout that day, and one clean run does not prove the cause. The partition and the lost host were not repeated.
+
 ## One region, with merged storms
 
 Since the run with 1,337 edges, gateways merge a storm's rows for hosts with many edges, and an edge decodes and filters them in fewer instructions. One machine cannot show what a host's packets add.
 **Do 191 edges on a host now serve through a storm, and if not, do 96?** The fleet is that of the first step, and grows to 14 edge hosts only for the second question.
 
+**No, and yes.** At `861b96fb`, 191 edges served 90% in storms, against 85% and 88% before, on hosts that were 67% to 87% busy. With 96, every read was served, and the steady excess p99 was 59 and 74 ms. The fleet took 28 core-hours.
+
 ## Eight full regions
 
 **Does anything grow with the number of regions of that size?** Neither one machine nor the two earlier fleets has large regions beside each other.
 The fleet of thirty regions grows to 14 hosts of 96 edges on each of the eight sites, which are 10,752 edges on 158 machines.
+
+**The cost does not grow, but the tail does, and the step fails.** At `fca5fb0d`, an edge took 2.2% of a core, against 2.1% in one region, and an origin 0.36 cores. [The manual](../docs/performance.md#fleets) has the figures.
+The six runs gave no wrong answer. This step and the run before it took 336 core-hours. The full size was not started, since this step failed; at 96 edges a host it also needs 466 machines, where 256 were available.
+
+### Where the time goes, at 10,752 edges
+
+This is the largest size that the ladder reached: 27% of the edges and of the reads, with all the shards and writes. Steady figures are from the second run. Times are in ms. The shares are the hosts' means from `/proc/stat`, while probes were written.
+
+| Phase | Limit, and how it is counted | 50% done | 90% done | Last | Share of the machines' time | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start, until an edge serves | 31,600: 10 GiB touched at 400 MB a second, then 96 edges at 20 a second | 42,828 | 51,806 | 57,967 | Not measured | The last edges of a host with 55% steal |
+| Invalidation, median write | About 108: the one-way delay from an origin site to its farthest site is 88 to 128 | 81 | 129 | 289 | Edge hosts: 19% user, 12% kernel (mostly sending), no disk, 13% steal, 55% idle until the next push | Slower machines: three hosts with 52% to 59% steal were last for 345 of 500 writes |
+| Invalidation, p99 write | 128 | 104 | 164 | 774 | The same | The same |
+| Storm, until an origin host has acknowledged all | 900: the time over which the keys are offered | 934 | 1,192 | 2,482 | Origin hosts: 28% user, 21% kernel, 3% disk, 14% steal, 35% idle between storms | Not traced; one of the last three had 60% steal |
+| Storm, until an edge has applied all | 1,028: that, plus the delay | 2,185 | 2,574 | 4,772 | Edge hosts: 34% user, 18% kernel, 13% steal, 35% idle between storms | Every edge waits for the last origin. The last three hosts had 48% to 55% steal |
+
+| Request | Limit | Median | p99 |
+| --- | --- | --- | --- |
+| Write | Half a tick and a sync: 6 | 15 | 69 |
+| Hit | No network | 1.0 | 21 |
+| Read of a key that the region read recently | One round trip in the site: 2 | 12 | 245: the value was not pushed |
+| Other miss, less its round trip to the origin | 2 | 9.3 | 90 |
+
+| An edge host's steal | Hosts in the steady run | Median of their p99 excess for each write and edge | Hosts in the storms | The same |
+| --- | --- | --- | --- | --- |
+| Under 3% | 37 | 34 | 24 | 284 |
+| 3% to 15% | 40 | 40 | 51 | 217 |
+| 15% to 30% | 18 | 39 | 22 | 237 |
+| Over 30% | 17 | 127 | 15 | 758 |
+
+### What stands in the way
+
+1. **The tail, in steady load.** Nine edges in ten have a write within about 1.3 times the limit. The rest are on hosts that get half of their CPU time, and an edge's work cannot move to another host. Only cheaper edges or dedicated cores help.
+2. **Relays on those hosts, in storms.** Some hosts without steal had a p99 above 1 s, most of them in the two regions with the worst hosts. We suspect that they wait below a slow root, since a parent gets 4 s in a storm. That was not traced.
+3. **A storm's cost.** An edge needs [about 17 ms](storm-at-an-edge.md#a-packed-process) with a small cache, and an origin six times its target for each key.
+4. **Killed processes.** No ordinary read failed, but 4,948 of the probes' reads did. We did not find out at which edges.
 
 ## Twelve edges on one machine, beside 0.6.0
 
