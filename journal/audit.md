@@ -696,7 +696,7 @@ These ran once each on `2e093e10`, beside the runs above.
 | `make demo` from a fresh clone, and the README's example from the release archive | Passed |
 | 64 scripts that reproduce earlier losses, wrong answers and leaks | Passed. Their set-up was adapted to cluster IDs, `store init` and the refusals at a start: of PostgreSQL 17.4, of empty replicas and of an unlisted standby |
 | 12 scripts of problems that other caches' users reported | 11 passed. The one for compressed hits failed its set-up, which needs 99% of its values cached: this release had 98.6% and 99.1% in two more runs, and 0.9.0 had 99.0% to 99.3%. Its own check held in the second |
-| Settings and batches in 46 other encodings and layouts, on 0.9.0 | Each read like the clean file, or was refused with its cause |
+| Settings and batches in 45 other encodings and layouts, on 0.9.0 | Each read like the clean file, or was refused with its cause |
 
 **Also still broken:** [hits are probably slower](../docs/performance.md#reads) than in 0.6.0, for an unknown reason. The assumption on standbys is wider than the cases that are proven undetectable; counting inactive replication slots is untried.
 [The known issues](../docs/known-issues.md) list the refusals, and [the ladder](ladder.md#what-stands-in-the-way-1) what stops larger fleets.
