@@ -74,7 +74,7 @@ These ran in turn in the same processes. The interval of 2 ms had caused the slo
 
 ## The reference beside 0.6.0
 
-[The performance page](../docs/performance.md#twelve-edges-on-one-machine) has the setup, and the later runs of `37c6cb53`. These are three alternating runs of `99084402`. The host withheld 38, 62 and 2 core-seconds from 0.6.0, and at most 5 from the other.
+[The performance page](../docs/performance.md#twelve-edges-on-one-machine) has the setup, and the runs of `9bc373df`. These are three alternating runs of `99084402`. The host withheld 38, 62 and 2 core-seconds from 0.6.0, and at most 5 from the other.
 
 | Figure | 0.6.0 | `99084402` |
 | --- | --- | --- |
@@ -89,6 +89,36 @@ These ran in turn in the same processes. The interval of 2 ms had caused the slo
 | 300,000 reads/s: served | 72%, 76%, 73% | 87%, 99%, 85% |
 
 In storms, `37c6cb53` had a read p99 of 1.5 s or more and took 0.85 to 0.97 cores, while 0.6.0 stayed as here in its two runs without CPU steal. The cause was [a key set that each lookup parsed again](storm-lookups.md). In later runs with CPU steal, `99084402` refused reads too.
+
+## Later runs of the reference
+
+These had the same setup. Three runs of each commit alternated.
+
+| Figure | 0.6.0 | `37c6cb53` | Target |
+| --- | --- | --- | --- |
+| 24,000 reads/s: runs that pass every guard | 1 | 1; in two, refusals violate convergence | 3 |
+| The same: excess p99, ms | 123\*, 10, 9.8 | 13, 9.0, 10.4 | 10 |
+| The same: cores an edge | 0.83\*, 0.68, 0.69 | 0.85, 0.72, 0.77 | 0.3 |
+| The same: read p50, ms | 22\*, 1.6, 1.7 | 3.0, 2.7, 2.8 | |
+| Storms of 281,000 keys: reads served; all violate convergence | 46%\*, 100%, 99.7% | 97.8%, 99.4%, 99.6% | 99.9% |
+| 100,000 reads/s: runs that pass every guard | 0 | 2 | 3 |
+| The same: read p50; p99, ms | 456\*, 38, 37; over 10,000\*, 283, 259 | 79, 5.6, 4.9; 1,164, 167, 161 | p99 200 |
+| 300,000 reads/s: served; all violate convergence | 55%\*, 75%, 72% | 59%, 87%, 79% | 99.9% at 400,000 |
+
+\* The host withheld an eighth of the CPU time. No other promise was violated.
+
+Storms have become cheaper since. These three runs are of `dcd363c8` with [two later changes and added counters](storm-lookups.md#measured), on an idle machine and without a comparison with 0.6.0. Each ran the load of 24,000 reads a second, and then `candor bench storm` with the same load and `--warm-up 8s --storm-keys 281000 --rounds 3`.
+
+| Figure | Three runs | Target |
+| --- | --- | --- |
+| 24,000 reads/s: runs that pass every guard | 3 | 3 |
+| The same: excess p99, ms | 10, 10, 10 | 10 |
+| Storms: refused reads; violated promises | none; none | 0.1%; none |
+| The same: the slowest storm is acknowledged, ms | 951, 935, 922 | 1,000 |
+| The same: excess p99, ms | 110, 70, 85 | 50 |
+| The same: write p99; read p99, ms | 44, 34, 29; 191, 157, 155 | 100; none |
+
+**Every storm run failed the guard for probes with a failed measurement, so its speeds are only indicative.** In the first 6 to 7 s of the warm-up, the new cluster refused 15,000 to 42,000 reads.
 
 ## Options of the JVM
 
@@ -168,7 +198,18 @@ The watch figure was 11 to 14 ms at 0.2.0. Since then an edge also renews each w
 
 The ratio to nginx was 1.35, 1.53 and 1.45 in 0.6.0, and 1.29 and 1.19 later. So one edge of each build then took turns on one core of a busy machine, for 20 rounds of 1 s under `wrk`.
 The later build's rate was 0.92 of the earlier one's (quartiles 0.85 and 0.96), and with new processes 0.97 (0.95 and 1.07). In the second pair, the kernel had 69.3% and 69.8% of the samples, so user code took no larger share.
-**Hits may be 3% to 15% slower than in 0.6.0, and no cause was found.** Twice nginx is out of reach while the kernel takes 70% of a hit.
+
+On an idle machine, both versions then ran `bench serving` simultaneously under `taskset`, with their edges on cores 15 and 31, which they swapped for each run. Each had its own cluster and harness, because their wire versions differ, and the same `wrk`.
+These are medians of 7 rounds of 1 s after 30 s of warm-up. CPU steal was 4 and 6 core-seconds in the first two runs, and below 0.5 in the others.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0, hits a second | 63,313 | 67,498 | 68,048 | 66,297 | 79,404 | 83,694 |
+| `c7486a1c` | 54,626 | 67,914 | 70,336 | 67,775 | 61,259 | 69,761 |
+| Ratio | 0.86 | 1.01 | 1.03 | 1.02 | 0.77 | 0.83 |
+
+The medians are equal, but the median ratio is 0.93 and the ratio of the means 0.91. One version varies by 30% between runs, so six pairs do not resolve a difference of this size.
+**Hits may be up to 15% slower than in 0.6.0, and no cause was found.** Twice nginx is out of reach while the kernel takes 70% of a hit.
 
 ## Rejected in the study
 
