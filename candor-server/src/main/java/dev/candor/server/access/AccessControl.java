@@ -71,13 +71,11 @@ public final class AccessControl implements AutoCloseable {
   private final int accessHash;
   private volatile RouteTable routes;
   private volatile BodyPolicy bodyPolicy;
-  private volatile boolean hasPrivateRoutes;
   private volatile @Nullable FileReloader<JwtVerifier> verifier;
 
   AccessControl(NodeConfig config, InstantSource clock) {
     AccessConfig access = config.access();
-    routes = new RouteTable(config.routes());
-    hasPrivateRoutes = !listClaims(config.routes()).isEmpty();
+    routes = createTable(config.routes(), config.postgres());
     allowsAnonymous = access.allowAnonymous();
     postgres = config.postgres();
     new CollectionRules(config.routes(), postgres).checkAccess(allowsAnonymous);
@@ -126,7 +124,7 @@ public final class AccessControl implements AutoCloseable {
       @Nullable PostgresConfig reloadedPostgres,
       Consumer<Runnable> commit) {
     new CollectionRules(configs, postgres).checkAccess(allowsAnonymous);
-    RouteTable newRoutes = new RouteTable(configs);
+    RouteTable newRoutes = createTable(configs, reloadedPostgres);
     FileReloader<JwtVerifier> oldVerifier = verifier;
     FileReloader<JwtVerifier> newVerifier = loadVerifier(configs);
     try {
@@ -134,7 +132,6 @@ public final class AccessControl implements AutoCloseable {
           () -> {
             routes = newRoutes;
             bodyPolicy = new BodyPolicy(configs, reloadedPostgres, allowsAnonymous);
-            hasPrivateRoutes = !listClaims(configs).isEmpty();
             verifier = newVerifier;
           });
     } finally {
@@ -267,19 +264,19 @@ public final class AccessControl implements AutoCloseable {
   }
 
   /**
-   * Authorizes every reading of a path. If any is on a JWT route, it returns the principal: the
-   * name and value of each claim that those routes use.
+   * Authorizes every reading of a page's path. On a JWT route, it returns the principal: the name
+   * and value of the route's claim.
    *
    * @param forwardedPath the spelling of the normalized {@code path} that an application receives
    */
   public @Nullable String checkPath(
       String path, String forwardedPath, @Nullable String authorization) {
-    String principal = authorizeReadings(requireRoute(path), path, authorization);
-    // Some routers compare their literals with the undecoded path.
-    return forwardedPath.equals(path)
-        ? principal
-        : joinPrincipals(
-            principal, authorizeReader(matchRoute(forwardedPath), forwardedPath, authorization));
+    Route route = requireRoute(path);
+    return route == null
+        ? null
+        : new PageReadings(
+                routes, route, (match, reading) -> authorizeReader(match, reading, authorization))
+            .authorizeReadings(path, forwardedPath);
   }
 
   /** Returns a read's Authorization field, or without one its JWT cookie in the same form. */
@@ -300,6 +297,32 @@ public final class AccessControl implements AutoCloseable {
   /** Requires a route for a key that is about to be written, unless anonymous access is allowed. */
   public void checkRouted(String key) {
     var _ = requireRoute(key);
+  }
+
+  /**
+   * Refuses a value for a member of a collection if a reading of {@code key} has other readers. The
+   * collection would show it to those of the literal key.
+   */
+  public void checkNewValue(String key) {
+    RouteTable table = routes;
+    Route route =
+        PathReadings.isAmbiguous(key) && table.isShownMember(key) ? table.findRoute(key) : null;
+    if (route == null) {
+      return;
+    }
+    for (String reading : PathReadings.listReadings(key, false)) {
+      Route match = table.findRoute(reading);
+      if (match != null
+          && !match.isProxied()
+          && match.isPrivate()
+          && !match.formatOwner(reading).equals(route.formatOwner(key))) {
+        throw Problem.createBadRequest(
+                "ambiguous_path",
+                "a collection lists %s, but its reading %s is for other readers"
+                    .formatted(key, reading))
+            .toException();
+      }
+    }
   }
 
   /** Authorizes a write, a batch or a purge. */
@@ -326,6 +349,11 @@ public final class AccessControl implements AutoCloseable {
     Stream.of(writeTokens, adminTokens, verifier)
         .filter(Objects::nonNull)
         .forEach(FileReloader::close);
+  }
+
+  private static RouteTable createTable(
+      List<RouteConfig> configs, @Nullable PostgresConfig postgres) {
+    return new RouteTable(configs, new CollectionRules(configs, postgres).listShownMembers());
   }
 
   private static Set<String> listClaims(List<RouteConfig> configs) {
@@ -375,7 +403,7 @@ public final class AccessControl implements AutoCloseable {
               + ", and Host is a public name that is not in listen or shards");
     }
     // On a node with private data, a key without a route may be private too.
-    if (route == null && hasPrivateRoutes && !localSenders.isLocalRequest(fields)) {
+    if (route == null && routes.hasPrivateRoutes && !localSenders.isLocalRequest(fields)) {
       throw createNoRoute(key);
     }
     return authorizeReadings(route, key, authorization);
@@ -400,30 +428,18 @@ public final class AccessControl implements AutoCloseable {
     return "";
   }
 
-  /** Authorizes every reading of {@code path}, whose own route is {@code route}. */
+  /**
+   * Authorizes every reading of a stored key, whose own route is {@code route}. A collection shows
+   * its members by their literal keys, so these have no other reading.
+   */
   private @Nullable String authorizeReadings(
-      @Nullable Route route, String path, @Nullable String authorization) {
-    Route proxied = route != null && route.isProxied() ? route : null;
-    String principal = authorizeReader(route, path, authorization);
-    if (!PathReadings.isAmbiguous(path)) {
-      return joinPrincipals(principal, authorizeAliases(proxied, route, path, authorization));
-    }
-    Set<String> readings = PathReadings.listReadings(path, proxied != null);
-    for (String reading : readings) {
-      Route match = matchRoute(reading);
-      if (match == null && proxied != null && (hasPrivateRoutes || !allowsAnonymous)) {
-        throw createNoRoute(reading);
+      @Nullable Route route, String key, @Nullable String authorization) {
+    String principal = authorizeReader(route, key, authorization);
+    if (PathReadings.isAmbiguous(key) && !routes.isShownMember(key)) {
+      for (String reading : PathReadings.listReadings(key, false)) {
+        String other = authorizeReader(matchRoute(reading), reading, authorization);
+        principal = principal == null ? other : principal;
       }
-      principal = joinPrincipals(principal, authorizeReader(match, reading, authorization));
-      principal =
-          joinPrincipals(principal, authorizeAliases(proxied, match, reading, authorization));
-    }
-    if (proxied != null
-        && !proxied.getPathPrefix().isEmpty()
-        && readings.stream().anyMatch(PathReadings::leavesRoot)) {
-      throw Problem.createBadRequest(
-              "ambiguous_path", "a reading of the path has a .. that leaves the upstream's prefix")
-          .toException();
     }
     return principal;
   }
@@ -446,50 +462,6 @@ public final class AccessControl implements AutoCloseable {
             .distinct()
             .toList();
     return tokens.size() == 1 ? BEARER_PREFIX + tokens.getFirst() : null;
-  }
-
-  /**
-   * Applies the earlier JWT routes that lead to the same resource of an application.
-   *
-   * @param proxied the route that forwards the request; null for a stored key, which has no aliases
-   * @param exact the route of the reading {@code path}
-   */
-  private @Nullable String authorizeAliases(
-      @Nullable Route proxied, @Nullable Route exact, String path, @Nullable String authorization) {
-    if (proxied == null) {
-      return null;
-    }
-    String principal = null;
-    for (Route route : routes.listAliasCandidates(proxied, exact, path)) {
-      principal = joinPrincipals(principal, authorizeLooseMatch(route, path, authorization));
-      String translated = route.translatePath(proxied, path);
-      if (translated != null) {
-        principal =
-            joinPrincipals(principal, authorizeLooseMatch(route, translated, authorization));
-      }
-    }
-    return principal;
-  }
-
-  /** Applies {@code route} if it matches but for case, escapes or a final slash. */
-  private @Nullable String authorizeLooseMatch(
-      Route route, String path, @Nullable String authorization) {
-    String alias = path.endsWith("/") ? path.substring(0, path.length() - 1) : path + "/";
-    PathPattern pattern = route.config().path();
-    return pattern.matchesLoosely(path) || pattern.matchesLoosely(alias)
-        ? authorizeReader(route, path, authorization)
-        : null;
-  }
-
-  /**
-   * Routes can use different claims. A page that several of them govern belongs to all their
-   * values.
-   */
-  private static @Nullable String joinPrincipals(@Nullable String joined, @Nullable String next) {
-    if (joined == null || next == null) {
-      return joined == null ? next : joined;
-    }
-    return List.of(joined.split("/", -1)).contains(next) ? joined : joined + "/" + next;
   }
 
   private @Nullable String authorizeReader(

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record CollectionConfig(
     PathPattern key,
     @Default("[]") List<String> orderBy,
-    @Nullable Integer limit,
-    @Default("[]") List<String> columns) {
+    @NonEmpty @Nullable Integer limit,
+    @NonEmpty @Default("[]") List<String> columns) {
   private static final int MAX_LIMIT = 10_000;
   private static final Pattern ORDER_TERM = Pattern.compile("(?is)(.*?)(?:\\s+(asc|desc))?");
 

@@ -38,6 +38,11 @@ public final class CollectionRules {
         .toList();
   }
 
+  /** Returns the patterns of the members that a collection shows whole. */
+  public List<PathPattern> listShownMembers() {
+    return listPairs().stream().filter(pair -> !pair.hasColumns).map(Pair::members).toList();
+  }
+
   /**
    * Checks who may read, once it is known who may read a key without a route.
    *

@@ -82,6 +82,11 @@ final class ConfigMapper {
     ObjectNode result = YAML.createObjectNode();
     for (var entry : components.entrySet()) {
       String child = joinNames(setting, entry.getKey());
+      ConfigException.require(
+          !entry.getValue().isAnnotationPresent(NonEmpty.class)
+              || !isEmpty(node.path(entry.getKey())),
+          child,
+          "is empty, and so would restrict nothing; give it a value, or remove it");
       JsonNode value =
           node.hasNonNull(entry.getKey())
               ? node.get(entry.getKey())
@@ -108,6 +113,10 @@ final class ConfigMapper {
 
   static String joinNames(String parent, String child) {
     return parent.isEmpty() || child.isEmpty() ? parent + child : parent + "." + child;
+  }
+
+  private static boolean isEmpty(JsonNode node) {
+    return node.isNull() || !toElements(node).iterator().hasNext();
   }
 
   /** A string in place of a list is a comma-separated list; any other value is a list of one. */

@@ -66,6 +66,7 @@ public record NodeConfig(
         "must list one JDBC URL for each of the " + shards.size() + " shards");
     var _ = new Placement(shards.size(), routes);
     new CollectionRules(routes, postgres).checkSettings(shards.size());
+    ShadowedRoutes.checkRoutes(routes);
   }
 
   /** Returns {@code cluster_id}, which has no default because two clusters would share it. */

@@ -23,6 +23,10 @@ public final class PathPattern {
   private static final Pattern STRAY_CHARACTER =
       Pattern.compile("^[\\p{Z}\\p{Cf}]|[\\p{Z}\\p{Cf}]$|\\uFFFD");
 
+  /** A variable, a regular expression or a query, as other routers write them. */
+  private static final Pattern FOREIGN_SYNTAX =
+      Pattern.compile(":\\w.*|<.*>|\\[.*]|\\(.*\\)|.*\\?.*");
+
   private final String text;
   private final List<String> segments;
   private final boolean matchesSuffix;
@@ -67,6 +71,12 @@ public final class PathPattern {
             "segment '%s' has the invisible or undecodable character U+%04X; remove it, or percent-encode the segment"
                 .formatted(segment, stray.group().codePointAt(0)));
       }
+      ConfigException.require(
+          !FOREIGN_SYNTAX.matcher(segment).matches(),
+          setting,
+          "segment '"
+              + segment
+              + "' would match only that text; write {name} for a variable. To mean the text, use a wildcard, or percent-encode ?, < and [");
       ConfigException.require(
           Normalizer.isNormalized(segment, Normalizer.Form.NFC),
           setting,

@@ -43,7 +43,7 @@ public record PostgresConfig(
   public record Table(
       String table,
       PathPattern key,
-      List<String> columns,
+      @NonEmpty List<String> columns,
       List<Integer> shards,
       @Default("[]") List<CollectionConfig> collections) {
     public Table {

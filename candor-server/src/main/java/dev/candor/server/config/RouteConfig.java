@@ -4,6 +4,7 @@ import dev.candor.core.fill.PushPolicy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upstream the application server that renders these paths; null for stored keys
  * @param access who may read them
- * @param claim with {@code access: jwt}, the claim that must equal the path's variable
+ * @param claim with {@code access: jwt}, the claim that must equal the path's variable; by default
+ *     {@code sub}
  * @param variable which variable that is; needed only if the path has several
  * @param push when new values of these keys are sent to a region before it asks
  * @param corsOrigins the origins whose scripts may read these paths, or {@code *} for any origin
@@ -26,7 +28,7 @@ public record RouteConfig(
     PathPattern path,
     @Nullable URI upstream,
     Access access,
-    @Default("sub") String claim,
+    @Nullable String claim,
     @Nullable String variable,
     @Nullable PlacementConfig placement,
     @Default("recent") PushPolicy push,
@@ -73,6 +75,8 @@ public record RouteConfig(
       ConfigException.require(upstream != null, "response_timeout", "needs an upstream");
       PagesConfig.requireTimeout(responseTimeout, "response_timeout");
     }
+    ConfigException.require(claim == null || access == Access.JWT, "claim", "needs access: jwt");
+    claim = Objects.requireNonNullElse(claim, "sub");
     if (variable != null) {
       ConfigException.require(access == Access.JWT, "variable", "needs access: jwt");
       ConfigException.require(
@@ -86,6 +90,28 @@ public record RouteConfig(
           "path",
           "needs a variable for the claim to match, as in /accounts/{id}/**");
     }
+  }
+
+  @Override
+  public String claim() {
+    return Objects.requireNonNull(claim);
+  }
+
+  /**
+   * Returns whether this route keeps every restriction of {@code other} on readers, scripts and
+   * caching, apart from the segment that the claim must equal.
+   */
+  public boolean isAsStrictAs(RouteConfig other) {
+    return (other.access == Access.PUBLIC
+            || (access == Access.JWT && claim().equals(other.claim())))
+        && sharesNoMoreThan(other);
+  }
+
+  /** Returns whether this route keeps the restrictions of {@code other} on scripts and caching. */
+  public boolean sharesNoMoreThan(RouteConfig other) {
+    return other.corsOrigins.containsAll(corsOrigins)
+        && (!cacheWithCookies || other.cacheWithCookies)
+        && (consistency == Consistency.STRICT || other.consistency == Consistency.TTL);
   }
 
   /** Returns the index of the segment that the claim must equal, or -1 if the path has none. */

@@ -102,8 +102,12 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private CompletableFuture<Map<Integer, ShardOutcome>> writeBatch(
       byte[] body, WriteFields fields, BatchBudget.Reservation reservation) {
     ConditionalBatch batch = BatchFormat.parse(body, reservation::setLineCount);
-    for (String key : batch.getKeys()) {
+    for (int index = 0; index < batch.size(); index++) {
+      String key = batch.changes().getKey(index);
       access.checkRouted(key);
+      if (batch.changes().getBodyArray(index) != null) {
+        access.checkNewValue(key);
+      }
       localShard.checkUnmapped(key);
     }
     collectionKeys.checkBatch(batch.getKeys());

@@ -83,6 +83,9 @@ final class OriginHandler implements HttpHandler {
     } else if (method.equals(HttpMethod.PUT) || method.equals(HttpMethod.DELETE)) {
       context.access().checkWrite(exchange.getHeaders());
       context.access().checkRouted(path);
+      if (method.equals(HttpMethod.PUT)) {
+        context.access().checkNewValue(path);
+      }
       localShard.checkUnmapped(path);
     } else {
       exchange.respond(Responses.createMethodNotAllowed(exchange, "GET, HEAD, PUT, DELETE"));

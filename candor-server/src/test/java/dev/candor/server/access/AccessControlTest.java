@@ -113,16 +113,41 @@ class AccessControlTest {
         "/accounts/alice/..%5Cbob/balance",
         "/accounts/alice/..;x/bob/balance",
         "/prices/../accounts/bob/balance",
+        "/%61ccounts/bob/balance"
+      })
+  void refusesAnotherAccount(String path) throws Exception {
+    assertThat(getReadVerdict(path, signJwt(createClaims()))).isEqualTo("403 claim_mismatch");
+    assertThat(getReadVerdict(path, null)).isEqualTo("401 missing_token");
+  }
+
+  @Test
+  void refusesAnotherAccountsPageOnTheSameRoute() throws Exception {
+    reloadRoutes("{path: '/{id}/**', access: jwt, upstream: 'http://localhost:1'}");
+    String token = signJwt(createClaims());
+    assertThat(getReadVerdict("/alice/x/..%2F..%2Fbob/x", token)).isEqualTo("403 claim_mismatch");
+    assertThat(getReadVerdict("/alice/x/..%2Fy", token)).isEqualTo("allowed");
+  }
+
+  @Test
+  void refusesAnAliasWithAnotherClaim() throws Exception {
+    reloadRoutes(
+        "{path: /team, access: jwt, claim: team, upstream: 'http://localhost:1'}, {path: /**, access: jwt, upstream: 'http://localhost:1'}");
+    assertThat(getReadVerdict("/team/", signJwt(createClaims().claim("team", 7))))
+        .isEqualTo("400 ambiguous_path");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "/pages/..%2Faccounts/bob/balance",
-        "/%61ccounts/bob/balance",
         "/pages/x%5Cy%2F..%2F..%2Faccounts/bob/balance",
         "/pages/x%2Fy%5C..%5C..%5Caccounts/bob/balance",
         "/pages/..%3Bx/accounts/bob/balance",
         "/pages/%252e%252e%252faccounts/bob/balance"
       })
-  void refusesAnotherAccount(String path) throws Exception {
-    assertThat(getReadVerdict(path, signJwt(createClaims()))).isEqualTo("403 claim_mismatch");
-    assertThat(getReadVerdict(path, null)).isEqualTo("401 missing_token");
+  void refusesAPageThatLeadsToAnAccount(String path) throws Exception {
+    assertThat(getReadVerdict(path, signJwt(createClaims()))).isEqualTo("400 ambiguous_path");
+    assertThat(getReadVerdict(path, null)).isEqualTo("400 ambiguous_path");
   }
 
   @Test
@@ -184,7 +209,7 @@ class AccessControlTest {
   @Test
   void deniesWhatIsNotConfiguredUnlessAnonymousAccessIsAllowed() {
     assertThat(getReadVerdict("/other", WRITE_TOKEN)).isEqualTo("403 no_route");
-    assertThat(getReadVerdict("/pages/..%2Fother", null)).isEqualTo("403 no_route");
+    assertThat(getReadVerdict("/pages/..%2Fother", null)).isEqualTo("400 ambiguous_path");
     assertThat(getVerdict(_ -> access.checkRouted("/other"), null)).isEqualTo("403 no_route");
     assertThat(getVerdict(headers -> AccessControl.OPEN.checkRead("/other", headers), null))
         .isEqualTo("allowed");
@@ -220,7 +245,7 @@ class AccessControlTest {
                   null))
           .isEqualTo("403 no_route");
       assertThat(getVerdict(headers -> checkGet(local, "/pages/..%2Forders", headers), null))
-          .isEqualTo("403 no_route");
+          .isEqualTo("400 ambiguous_path");
     }
   }
 
@@ -256,8 +281,6 @@ class AccessControlTest {
         "/Accounts/7",
         "/accounts/7/",
         "/account%C5%BF/7",
-        "//host/accounts/7",
-        "/accounts/7%3F/x",
         "/Accounts%2F7/"
       })
   void publicCatchAllExposesNoReadingOfAPrivateRoute(String path) throws Exception {
@@ -274,6 +297,9 @@ class AccessControlTest {
     assertThat(getReadVerdict(path, null)).isEqualTo("401 missing_token");
     assertThat(access.checkPath(path, path, "Bearer " + signJwt(createClaims().subject("7"))))
         .isEqualTo("sub#7");
+    assertThat(List.of("//host/accounts/7", "/accounts/7%3F/x"))
+        .map(other -> getReadVerdict(other, null))
+        .containsOnly("400 ambiguous_path");
     assertThat(getReadVerdict("/images/https%3A%2F%2Fa.example%2Fb%2520c%3Fd;e", null))
         .isEqualTo("allowed");
   }
@@ -402,10 +428,10 @@ class AccessControlTest {
     "/portfolio%20HTTP/1.0%0D%0AX:, 400 ambiguous_path",
     "/news%250aX:, 400 ambiguous_path",
     "/port%09folio, 400 ambiguous_path",
-    "/portfolio%20, 401 missing_token",
-    "/portfolio%A0%85%20, 401 missing_token",
-    "/portfolio%2520, 401 missing_token",
-    "/portfolio%20%20HTTP%2F1.1, 401 missing_token",
+    "/portfolio%20, 400 ambiguous_path",
+    "/portfolio%A0%85%20, 400 ambiguous_path",
+    "/portfolio%2520, 400 ambiguous_path",
+    "/portfolio%20%20HTTP%2F1.1, 400 ambiguous_path",
     "/portfolio%20tips, allowed",
     "/menu/x/voil%C3%A0, allowed",
     "/menu/x/%E2%A0%85, allowed"

@@ -33,24 +33,23 @@ class RouteTableTest {
     for (int seed = 0; seed < 200; seed++) {
       Random random = new Random(seed);
       List<RouteConfig> configs = Stream.generate(() -> generateRoute(random)).limit(20).toList();
-      RouteTable table = new RouteTable(configs);
+      RouteTable table = new RouteTable(configs, List.of());
       List<Route> routes =
           IntStream.range(0, configs.size())
               .mapToObj(index -> Route.compile(configs.get(index), index))
               .toList();
-      for (int pathIndex = 0; pathIndex < 50; pathIndex++) {
+      for (int pathIndex = 0; pathIndex < 100; pathIndex++) {
         String path = generatePath(random, LITERALS, 1, 4);
         Route proxied = routes.get(random.nextInt(routes.size()));
-        Route exact = random.nextBoolean() ? proxied : null;
         List<Route> expected =
-            routes.subList(0, exact == null ? routes.size() : exact.index()).stream()
+            routes.subList(0, proxied.index()).stream()
                 .filter(route -> isAlias(route, proxied, path))
                 .toList();
         matchCount += expected.size();
 
-        assertThat(table.listAliasCandidates(proxied, exact, path))
+        assertThat(table.listAliasCandidates(proxied, path))
             .as("seed %d, path %s", seed, path)
-            .allMatch(route -> exact == null || route.index() < exact.index())
+            .allMatch(route -> route.index() < proxied.index())
             .filteredOn(route -> isAlias(route, proxied, path))
             .isEqualTo(expected);
       }
@@ -112,7 +111,7 @@ class RouteTableTest {
         new PathPattern(pattern),
         URI.create("http://127.0.0.1" + prefix),
         access,
-        "sub",
+        null,
         null,
         new PlacementConfig(0, null, null),
         PushPolicy.NEVER,
