@@ -1,9 +1,9 @@
 package dev.candor.server.store;
 
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,8 +15,9 @@ final class FlushThread implements AutoCloseable {
 
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  void start(RocksStore store) {
-    Thread.ofPlatform().name("store-flush").daemon().start(() -> runFlushes(store));
+  /** {@code flushIfDue} receives {@link System#nanoTime}. */
+  void start(LongConsumer flushIfDue) {
+    Thread.ofPlatform().name("store-flush").daemon().start(() -> runFlushes(flushIfDue));
   }
 
   @Override
@@ -24,15 +25,15 @@ final class FlushThread implements AutoCloseable {
     closed.countDown();
   }
 
-  private void runFlushes(RocksStore store) {
+  private void runFlushes(LongConsumer flushIfDue) {
     boolean hasFailed = false;
     try {
       while (!closed.await(
           (hasFailed ? RETRY_INTERVAL : POLL_INTERVAL).toNanos(), TimeUnit.NANOSECONDS)) {
         try {
-          store.flushIfDue(System.nanoTime());
+          flushIfDue.accept(System.nanoTime());
           hasFailed = false;
-        } catch (UncheckedIOException e) {
+        } catch (RuntimeException e) {
           if (!hasFailed && closed.getCount() > 0) {
             LOGGER.error("Flushing the write buffer failed, and is repeated: {}", e.getMessage());
           }

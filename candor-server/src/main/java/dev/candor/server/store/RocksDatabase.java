@@ -41,7 +41,7 @@ import org.rocksdb.SstFileWriter;
  * throws instead of touching freed native memory.
  */
 final class RocksDatabase implements AutoCloseable {
-  /** The table that is being written. RocksDB ignores this name. */
+  /** The table that is being written or ingested. RocksDB ignores this name. */
   static final String NEW_TABLE_FILE = "new-table.tmp";
 
   private static final int BLOOM_BITS_PER_KEY = 10;
@@ -66,6 +66,10 @@ final class RocksDatabase implements AutoCloseable {
       new CompactRangeOptions()
           .setBottommostLevelCompaction(
               CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+
+  /** The buffer whose complete table is in {@link #NEW_TABLE_FILE}. Only ingestions use it. */
+  private @Nullable WriteBuffer writtenBuffer;
+
   private volatile @Nullable DamagedStoreException damage;
   private volatile boolean isClosed;
 
@@ -108,31 +112,26 @@ final class RocksDatabase implements AutoCloseable {
     }
   }
 
-  /** Adds the newest version of each key in {@code buffer}, atomically and durably. */
+  /**
+   * Adds the newest version of each key in {@code buffer}, atomically and durably. One call may run
+   * at a time, and after a failure the next must have the same buffer.
+   *
+   * <p>A failed ingestion unlinks its table even if the MANIFEST lists it. {@link #NEW_TABLE_FILE}
+   * therefore stays unchanged until one succeeds, and {@link StoreFiles} links it again at a start.
+   */
   void ingest(WriteBuffer buffer) {
     Path table = directory.resolve(NEW_TABLE_FILE);
     runWhileOpen(
         () -> {
-          // A leftover can be a hard link to a live table, which must not be overwritten.
-          Files.deleteIfExists(table);
-          try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-              Options options = new Options();
-              IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
-            options
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setTableFormatConfig(createTableFormat(filter));
-            writeTable(buffer, options, table);
-            // The writer evicts the table from the page cache, and its keys are the likeliest
-            // reads.
-            try (SstFileReader reader = new SstFileReader(options)) {
-              reader.open(table.toString());
-              reader.verifyChecksum();
-            }
+          if (!buffer.equals(writtenBuffer)) {
+            createTable(buffer, table);
+            writtenBuffer = buffer;
+          }
+          try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
             database.ingestExternalFile(
                 List.of(table.toString()), ingestion.setMoveFiles(true).setWriteGlobalSeqno(false));
-          } finally {
-            Files.deleteIfExists(table);
           }
+          writtenBuffer = null;
           return true;
         });
   }
@@ -218,6 +217,26 @@ final class RocksDatabase implements AutoCloseable {
     return new BlockBasedTableConfig()
         .setFilterPolicy(filter)
         .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+  }
+
+  private void createTable(WriteBuffer buffer, Path table) throws RocksDBException, IOException {
+    // A leftover can be a hard link to a live table, which must not be overwritten.
+    Files.deleteIfExists(table);
+    try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+        Options options = new Options()) {
+      options
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setTableFormatConfig(createTableFormat(filter));
+      writeTable(buffer, options, table);
+      // The writer evicts the table from the page cache, and its keys are the likeliest reads.
+      try (SstFileReader reader = new SstFileReader(options)) {
+        reader.open(table.toString());
+        reader.verifyChecksum();
+      }
+    } catch (RocksDBException | RuntimeException e) {
+      Files.deleteIfExists(table);
+      throw e;
+    }
   }
 
   private void writeTable(WriteBuffer buffer, Options options, Path table) throws RocksDBException {

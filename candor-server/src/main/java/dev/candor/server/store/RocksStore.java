@@ -86,7 +86,7 @@ public final class RocksStore implements AutoCloseable {
     Files.createDirectories(directory);
     DataDirectory.sync(dataDirectory.getRoot());
     RocksStore store = openDirectory(directory, blockCacheBytes);
-    store.flushThread.start(store);
+    store.flushThread.start(store::flushIfDue);
     store.maintenance.start(store);
     store.folding.start(store, Duration.ofSeconds(10));
     return store;
@@ -144,6 +144,7 @@ public final class RocksStore implements AutoCloseable {
           requireSuccessfulFlush();
           ByteBuffer encoded = mutations.getEncoded();
           synchronized (writeLock) {
+            layers.getActive().requireCompleteCommits();
             log.append(encoded);
             layers.getActive().append(encoded);
             schedule.recordCommit(encoded.remaining(), System.nanoTime());
@@ -195,6 +196,11 @@ public final class RocksStore implements AutoCloseable {
       } catch (UncheckedIOException e) {
         flushFailure = e;
         throw e;
+      } catch (RuntimeException | OutOfMemoryError e) {
+        // A failed allocation outside the heap does not end the process.
+        var failure = new UncheckedIOException("a flush failed: " + e, new IOException(e));
+        flushFailure = failure;
+        throw failure;
       }
     }
   }
@@ -255,6 +261,7 @@ public final class RocksStore implements AutoCloseable {
 
   private boolean freezeActive() {
     synchronized (writeLock) {
+      layers.getActive().requireCompleteCommits();
       log.endSegment();
       schedule.beginInterval();
       if (log.getLastIndex() > linkedIndex) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
@@ -28,6 +30,8 @@ import org.rocksdb.WALRecoveryMode;
 
 /** Operations on the files of a RocksDB database that is not open, such as a checkpoint. */
 public final class StoreFiles {
+  private static final Pattern TABLE_NAME = Pattern.compile("\\d+\\.sst(?=: )");
+
   private StoreFiles() {}
 
   /** Reads one key of a complete checkpoint, without changing any file. */
@@ -88,12 +92,12 @@ public final class StoreFiles {
 
   /**
    * Verifies that a database has reached the sequence number of {@code bound}, and returns the last
-   * index of its {@link WriteChain}. Changes no file, whereas opening for writing deletes the
-   * unlisted tables and the log after an invalid record.
+   * index of its {@link WriteChain}. Changes and deletes no file, whereas opening for writing
+   * deletes the unlisted tables and the log after an invalid record.
    */
   static long verifyBatches(Path directory, Options options, SyncedSequence.Bound bound)
       throws RocksDBException, IOException {
-    try (RocksDB database = openReadOnly(directory, options)) {
+    try (RocksDB database = openAfterIngestion(directory, options)) {
       long lastIndex = WriteChain.readLastIndex(database, directory);
       DirectoryMigration.requireLoggedCommits(database, directory, bound);
       return lastIndex;
@@ -106,10 +110,12 @@ public final class StoreFiles {
         : new IOException("the store " + directory + " failed: " + failure.getMessage(), failure);
   }
 
-  /** Returns whether RocksDB reported {@code failure}, and will not resume its writes by itself. */
+  /** Returns whether {@code failure} lasts until the store is closed, even on a working disk. */
   static boolean requiresReopening(UncheckedIOException failure) {
-    return Throwables.getRootCause(failure) instanceof RocksDBException cause
-        && (cause.getStatus() == null || cause.getStatus().getSubCode() != Status.SubCode.NoSpace);
+    Throwable root = Throwables.getRootCause(failure);
+    return root instanceof RocksDBException cause
+        ? cause.getStatus() == null || cause.getStatus().getSubCode() != Status.SubCode.NoSpace
+        : root instanceof WriteBuffer.PartialCommitException;
   }
 
   /**
@@ -142,6 +148,33 @@ public final class StoreFiles {
 
   private static boolean isCorruption(RocksDBException failure) {
     return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
+  }
+
+  /**
+   * Restores the name of a table that a failed {@link RocksDatabase#ingest} has unlinked. Only
+   * RocksDB's error names it. RocksDB refuses any other table by the unique ID in its MANIFEST.
+   */
+  private static RocksDB openAfterIngestion(Path directory, Options options)
+      throws RocksDBException, IOException {
+    try {
+      return openReadOnly(directory, options);
+    } catch (RocksDBException failure) {
+      Path newTable = directory.resolve(RocksDatabase.NEW_TABLE_FILE);
+      Matcher name = TABLE_NAME.matcher(String.valueOf(failure.getMessage()));
+      if (!name.find()
+          || !Files.exists(newTable)
+          || Files.exists(directory.resolve(name.group()))) {
+        throw failure;
+      }
+      Path listedTable = Files.createLink(directory.resolve(name.group()), newTable);
+      DataDirectory.sync(directory);
+      try {
+        return openReadOnly(directory, options);
+      } catch (RocksDBException e) {
+        Files.delete(listedTable);
+        throw isCorruption(e) ? failure : e;
+      }
+    }
   }
 
   /** RocksDB reports a missing CURRENT or MANIFEST as it reports a transient I/O error. */

@@ -3,6 +3,8 @@ package dev.candor.server.store;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.core.wire.WireReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -61,6 +63,14 @@ final class WriteBuffer implements AutoCloseable {
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
+  /** An append has failed, so the index may have entries that must never become visible. */
+  static final class PartialCommitException extends IOException {
+    PartialCommitException(Throwable cause) {
+      super("its write buffer holds a part of a commit, after " + cause);
+      addSuppressed(cause);
+    }
+  }
+
   private final Hasher64 hasher = Hashing.komihash5_0(ThreadLocalRandom.current().nextLong());
   private final Arena arena = Arena.ofShared();
   private final SortedKeys sortedKeys = new SortedKeys(this);
@@ -78,6 +88,7 @@ final class WriteBuffer implements AutoCloseable {
   private int entryCount;
   private int keyCount;
   private int chunkOffset;
+  private @Nullable UncheckedIOException appendFailure;
 
   /** Keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -88,17 +99,34 @@ final class WriteBuffer implements AutoCloseable {
     slots = allocateIndex(4 * Long.BYTES * Integer.highestOneBit(Math.max(expectedKeyCount, 256)));
   }
 
-  /** Copies encoded mutations from heap buffers, and then makes all of them visible at once. */
+  /**
+   * Copies encoded mutations from heap buffers, and then makes all of them visible at once. After a
+   * failure, the buffer only serves reads.
+   */
   void append(ByteBuffer... parts) {
+    requireCompleteCommits();
     long newByteCount = byteCount;
-    for (ByteBuffer part : parts) {
-      if (part.hasRemaining()) {
-        appendPart(part.array(), part.arrayOffset() + part.position(), part.remaining());
-        newByteCount += part.remaining();
+    try {
+      for (ByteBuffer part : parts) {
+        if (part.hasRemaining()) {
+          appendPart(part.array(), part.arrayOffset() + part.position(), part.remaining());
+          newByteCount += part.remaining();
+        }
       }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      var cause = new PartialCommitException(e);
+      appendFailure = new UncheckedIOException("the store failed: " + cause.getMessage(), cause);
+      throw appendFailure;
     }
     byteCount = newByteCount + (entryCount - visibleCount) * ENTRY_BYTES;
     visibleCount = entryCount;
+  }
+
+  /** Throws if an append has failed. Only for the appending thread. */
+  void requireCompleteCommits() {
+    if (appendFailure != null) {
+      throw appendFailure;
+    }
   }
 
   /** Returns the number of entries in complete commits. */

@@ -1,5 +1,7 @@
 package dev.candor.server.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -44,6 +46,26 @@ public final class FileDamage {
   public static Closeable blockFlushes(Path dataDirectory) throws IOException {
     return blockFile(
         dataDirectory.resolve(DataDirectory.STORE_DIRECTORY).resolve(RocksDatabase.NEW_TABLE_FILE));
+  }
+
+  /**
+   * Makes the calling thread's syncs of {@code file} fail with {@code error}, from sync number
+   * {@code firstNumber} until the result is closed. The file keeps the written bytes.
+   */
+  static Closeable failSyncs(Path file, String error, int firstNumber) throws IOException {
+    Process tracer =
+        new ProcessBuilder(
+                "strace",
+                "--output=/dev/null",
+                "--trace-path=" + file.toRealPath(),
+                "--inject=fsync,fdatasync:error=%s:when=%d+".formatted(error, firstNumber),
+                "--attach=" + Path.of("/proc/thread-self").toRealPath().getFileName())
+            .start();
+    assertThat(tracer.errorReader().readLine()).endsWith("attached");
+    return () -> {
+      tracer.destroy();
+      tracer.onExit().join();
+    };
   }
 
   public static int findOffset(Path file, String text) throws IOException {

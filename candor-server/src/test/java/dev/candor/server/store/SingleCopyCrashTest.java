@@ -8,6 +8,7 @@ import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,11 +18,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -102,6 +106,71 @@ class SingleCopyCrashTest {
 
     assertThat(restartAndListKeys()).containsExactly(1, 2);
     assertThat(restartAndListKeys()).containsExactly(1, 2);
+  }
+
+  /** An ingestion syncs the MANIFEST twice, and the second record lists its table. */
+  @ParameterizedTest
+  @CsvSource({"EIO, 1, false", "EIO, 2, false", "EIO, 2, true", "ENOSPC, 2, false"})
+  void failedSyncOfTheManifestLosesNoCommit(String error, int syncNumber, boolean isRetried)
+      throws IOException {
+    try (var _ = FileDamage.failSyncs(findManifest(), error, syncNumber)) {
+      assertThatThrownBy(store::flush).hasMessageContaining("MANIFEST");
+      if (isRetried) {
+        assertThatThrownBy(store::flush).isInstanceOf(UncheckedIOException.class);
+      }
+    }
+
+    assertThat(restartAndListKeys()).containsExactly(1, 2);
+    writeKey(3);
+    assertThat(restartAndListKeys()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void leftoverOfAnotherIngestionReplacesNoMissingTable() throws IOException {
+    store.flush();
+    writeKey(3);
+    store.flush();
+    store.close();
+    Path missing = FileDamage.findFiles(storeDirectory, ".*sst", formatValue(2)).getFirst();
+    Path other = FileDamage.findFiles(storeDirectory, ".*sst", formatValue(3)).getFirst();
+    assertThat(Files.size(other)).isEqualTo(Files.size(missing));
+    Files.delete(missing);
+    Files.createLink(storeDirectory.resolve(RocksDatabase.NEW_TABLE_FILE), other);
+
+    assertThatThrownBy(this::restartAndListKeys).isInstanceOf(DamagedStoreException.class);
+    assertThat(missing).doesNotExist();
+  }
+
+  @Test
+  void commitThatFailsInTheBufferNeverBecomesVisibleInPart() throws IOException {
+    Mutations firstPart = new Mutations();
+    firstPart.delete(new byte[] {1});
+    ByteBuffer undecodablePart = ByteBuffer.wrap(new byte[] {1, 100});
+
+    assertThatThrownBy(() -> store.write(firstPart.getEncoded(), undecodablePart))
+        .isInstanceOf(RuntimeException.class);
+
+    assertThatThrownBy(() -> writeKey(3))
+        .isInstanceOfSatisfying(
+            UncheckedIOException.class,
+            failure -> assertThat(StoreFiles.requiresReopening(failure)).isTrue());
+    assertThatThrownBy(store::flush).isInstanceOf(UncheckedIOException.class);
+    assertThat(listKeys()).containsExactly(1, 2);
+    assertThat(restartAndListKeys()).containsExactly(1, 2);
+  }
+
+  @Test
+  void flushThreadOutlivesAnUnexpectedException() throws Exception {
+    var attempts = new CountDownLatch(2);
+    try (var thread = new FlushThread()) {
+      thread.start(
+          _ -> {
+            attempts.countDown();
+            throw new IllegalStateException("a failure that is no I/O error");
+          });
+
+      assertThat(attempts.await(1, TimeUnit.MINUTES)).isTrue();
+    }
   }
 
   @Test
@@ -214,6 +283,10 @@ class SingleCopyCrashTest {
           });
     }
     return keys;
+  }
+
+  private Path findManifest() throws IOException {
+    return storeDirectory.resolve(Files.readString(storeDirectory.resolve("CURRENT")).strip());
   }
 
   private Path findSegment(int key) throws IOException {
