@@ -6,8 +6,6 @@ import dev.candor.core.delta.KeySet;
 import dev.candor.core.origin.values.SealedChanges;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,13 +191,6 @@ final class GroupCommit {
 
   boolean isBuilt() {
     return isBuilt;
-  }
-
-  /** Returns the keys of all writes, also of those whose condition failed. */
-  Set<String> collectKeys() {
-    return writes.stream()
-        .flatMap(write -> write.getRequest().changes().getKeys().stream())
-        .collect(Collectors.toSet());
   }
 
   boolean hasWrites() {

@@ -18,7 +18,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * raises that ceiling, because edges serve no shard whose ticks fall behind the others'.
  *
  * <p>A commit whose sync failed is undone once the disk works, but a crash before that may keep it.
- * After its timeout, its tick is therefore sealed as an invalidation without values: reads of its
- * keys fail, so none denies it, and the other keys are served.
+ * After its timeout, its tick is therefore sealed as an invalidation without values: reads under
+ * its key IDs fail, so none denies it or is cached beyond its tick, and the other keys are served.
  */
 final class Sequencer {
   /**
@@ -90,8 +89,8 @@ final class Sequencer {
   private UndoState undoState = UndoState.NOT_STARTED;
   private Mutations inverse = new Mutations();
 
-  /** The keys of {@link #runningCommit} if its tick has been sealed without it; otherwise empty. */
-  private Set<String> undecidedKeys = Set.of();
+  /** Whether the tick of {@link #runningCommit} has been sealed without it. */
+  private boolean isCommitUndecided;
 
   private final List<Runnable> grantCallbacks = new ArrayList<>();
   private long reservedTick;
@@ -215,11 +214,7 @@ final class Sequencer {
       List<ShardReader.Lookup> lookups,
       Consumer<ShardReader.@Nullable Result> callback,
       long nowNanos) {
-    if (!undecidedKeys.isEmpty()
-        && lookups.stream().map(ShardReader.Lookup::key).anyMatch(undecidedKeys::contains)) {
-      storage.read(Storage.ReadKind.LOOKUP, () -> true, _ -> callback.accept(null));
-      return;
-    }
+    GroupCommit undecided = isCommitUndecided ? runningCommit : null;
     Seal seal = getSeal(nowNanos);
     long minimumTick = metadata.minimumTick;
     history.<ShardReader.Result>read(
@@ -230,13 +225,22 @@ final class Sequencer {
                   context.shard(), minimumTick, seal.tick(), entries, recentCollections);
           return new ShardReader.Result(seal, reader.readPrefix(lookups));
         },
-        result -> callback.accept(isClosed ? null : result),
+        result -> callback.accept(isClosed || deniesCommit(result, undecided) ? null : result),
         nowNanos);
+  }
+
+  /** A commit also changes keys that it does not name: collections, and the paths of a subtree. */
+  private static boolean deniesCommit(
+      ShardReader.@Nullable Result result, @Nullable GroupCommit commit) {
+    return result != null
+        && commit != null
+        && result.versions().stream()
+            .anyMatch(versions -> commit.getKeyIds().contains(versions.getLast().keyId()));
   }
 
   void loadChangesSince(long fromTick, Consumer<@Nullable Delta> callback, long nowNanos) {
     int shardCount = context.topology().shardCount();
-    GroupCommit undecided = undecidedKeys.isEmpty() ? null : runningCommit;
+    GroupCommit undecided = isCommitUndecided ? runningCommit : null;
     long lastWriteTick = undecided == null ? metadata.lastWriteTick : undecided.getTick();
     GapDeltaFactory factory =
         new GapDeltaFactory(context.shard(), shardCount, getSeal(nowNanos), lastWriteTick);
@@ -364,7 +368,7 @@ final class Sequencer {
   }
 
   private boolean isTickOpen() {
-    return runningCommit != null && runningCommit.hasWrites() && undecidedKeys.isEmpty();
+    return runningCommit != null && runningCommit.hasWrites() && !isCommitUndecided;
   }
 
   private long getCeilingTick() {
@@ -425,7 +429,7 @@ final class Sequencer {
     indexes = context.indexesFactory().get();
     runningCommit = null;
     inverse = new Mutations();
-    undecidedKeys = Set.of();
+    isCommitUndecided = false;
     commit.refuseWrites();
   }
 
@@ -446,7 +450,7 @@ final class Sequencer {
         && storage.hasFailed()
         && isTickOpen()
         && commit.getTick() <= getCeilingTick()) {
-      undecidedKeys = commit.collectKeys();
+      isCommitUndecided = true;
       seal(commit.getTick(), commit.getKeyIds(), commit.getDependencies(), nowNanos);
     }
   }
