@@ -72,12 +72,13 @@ final class CollectionWriter {
   }
 
   /**
-   * Invalidates the collections whose members {@code rule} concerns. Those of exactly its pattern
-   * have an empty successor afterward if it is a truncation, and otherwise none.
+   * Invalidates the collections whose members or keys {@code rule} concerns. Those of exactly its
+   * pattern have an empty successor afterward if it is a truncation, and otherwise none.
    */
   void applyRule(WithheldKeys.Rule rule) {
     for (Index index : List.copyOf(catalog.indexes)) {
-      if (index.definition.members().overlaps(rule.pattern())) {
+      if (index.definition.members().overlaps(rule.pattern())
+          || index.definition.keys().overlaps(rule.pattern())) {
         invalidateCollections(index);
       }
       if (!index.definition.members().equals(rule.pattern())) {

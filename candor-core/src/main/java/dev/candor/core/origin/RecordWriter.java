@@ -54,11 +54,11 @@ final class RecordWriter {
     withheldKeys = WithheldKeys.load(view);
   }
 
+  /** Returns the version under which the value of {@code key} is served, or null if it has none. */
   @Nullable Version findVersion(String key) {
-    KeyRecord current = findRecord(key);
-    return current == null || isTruncated(key, current)
-        ? null
-        : current.toVersion(shard, metadata.minimumTick);
+    return withheldKeys
+        .findVisibility(key, metadata.minimumTick)
+        .findVersion(shard, findRecord(key));
   }
 
   /** Returns whether there is a key ID for each key that {@code requested} creates. */
@@ -86,7 +86,7 @@ final class RecordWriter {
                 index ->
                     catalog.findIndex(requested.getKey(index)) != null
                         && (requested.getBodyArray(index) != null
-                            || findRecord(requested.getKey(index)) == null));
+                            || findVersion(requested.getKey(index)) == null));
   }
 
   /** Returns the catalog after this commit. Must follow {@link #finish}. */

@@ -80,10 +80,10 @@ record VersionReader(
   }
 
   private StoredVersion readVersion(SnapshotHistory.Entry entry, String key, long currentThrough) {
-    WithheldKeys.Rule rule = entry.getWithheldKeys().findRule(key);
-    long lowestTick = getLowestTick(rule);
-    if (rule != null && rule.reason() != null) {
-      return createMarker(key, lowestTick, rule.reason(), currentThrough);
+    KeyVisibility visibility = entry.getWithheldKeys().findVisibility(key, minimumTick);
+    long lowestTick = visibility.lowestTick();
+    if (visibility.refusal() != null) {
+      return createMarker(key, lowestTick, visibility.refusal(), currentThrough);
     }
     byte[] encoded =
         PurgeKeys.isPurgeKey(key) ? null : entry.snapshot.get(StoreKeys.forRecord(key));
@@ -92,14 +92,12 @@ record VersionReader(
     }
     WireReader reader = new WireReader(encoded);
     KeyRecord header = KeyRecord.decode(reader);
-    if (header.tick() < entry.getWithheldKeys().getTruncationTick(key)) {
+    Version version = visibility.findVersion(shard, header);
+    if (version == null) {
       return readAbsentKey(entry, key, lowestTick, null, currentThrough);
     }
     Value value =
-        new Value(
-            header.toVersion(shard, lowestTick),
-            reader.readString(),
-            reader.readRawBytes(reader.getRemainingBytes()));
+        new Value(version, reader.readString(), reader.readRawBytes(reader.getRemainingBytes()));
     return new StoredVersion(header.keyId(), value, currentThrough);
   }
 
@@ -107,8 +105,9 @@ record VersionReader(
       SnapshotHistory.Entry entry, CollectionCatalog.Index index, String key, long currentThrough) {
     StoreView view = entry.snapshot;
     WithheldKeys.Rule memberRule = entry.getWithheldKeys().findRule(index.definition.members());
-    long lowestTick = Math.max(index.tick, getLowestTick(memberRule));
-    lowestTick = Math.max(lowestTick, getLowestTick(entry.getWithheldKeys().findRule(key)));
+    KeyVisibility visibility = entry.getWithheldKeys().findVisibility(key, minimumTick);
+    long lowestTick = Math.max(index.tick, visibility.lowestTick());
+    lowestTick = memberRule == null ? lowestTick : Math.max(lowestTick, memberRule.tick());
     if (memberRule != null && memberRule.reason() != null) {
       return createMarker(key, lowestTick, memberRule.reason(), currentThrough);
     }
@@ -121,8 +120,8 @@ record VersionReader(
           key, lowestTick, refusal.getBytes(StandardCharsets.UTF_8), currentThrough);
     }
     byte[] hiddenRecord = view.get(StoreKeys.forRecord(key));
-    if (hiddenRecord != null) {
-      KeyRecord hidden = KeyRecord.decode(new WireReader(hiddenRecord));
+    KeyRecord hidden = hiddenRecord == null ? null : KeyRecord.decode(new WireReader(hiddenRecord));
+    if (hidden != null && !visibility.isTruncated(hidden)) {
       Value marker =
           Value.createMarker(
               hidden.toVersion(shard, lowestTick),
@@ -177,9 +176,5 @@ record VersionReader(
   private StoredVersion createMarker(String key, long tick, byte[] reason, long currentThrough) {
     Value marker = new Value(new Version(shard, tick, 0), Value.WITHHELD_CONTENT_TYPE, reason);
     return new StoredVersion(StoreKeys.computeAbsentId(key), marker, currentThrough);
-  }
-
-  private long getLowestTick(WithheldKeys.@Nullable Rule rule) {
-    return rule == null ? minimumTick : Math.max(minimumTick, rule.tick());
   }
 }

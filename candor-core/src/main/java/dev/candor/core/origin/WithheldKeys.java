@@ -120,6 +120,19 @@ public final class WithheldKeys {
     return new Rule(pattern, 0, null);
   }
 
+  /** Returns how {@code key} is served under {@link ShardMetadata#minimumTick}. */
+  KeyVisibility findVisibility(String key, long minimumTick) {
+    Rule rule = findRule(key);
+    return rule == null
+        ? new KeyVisibility(minimumTick, 0, null)
+        : new KeyVisibility(Math.max(minimumTick, rule.tick), getTruncationTick(key), rule.reason);
+  }
+
+  /** Returns the patterns that are withheld or have a truncation. */
+  List<WildcardPattern> listHidingPatterns() {
+    return rules.stream().filter(rule -> rule.reason != null).map(Rule::pattern).toList();
+  }
+
   /** Returns the tick below which the records of {@code key} are truncated, or 0. */
   long getTruncationTick(String key) {
     long tick = 0;
@@ -139,7 +152,7 @@ public final class WithheldKeys {
    * Returns the latest tick of the rules that match {@code key}, with the reason of any withholding
    * among them.
    */
-  @Nullable Rule findRule(String key) {
+  private @Nullable Rule findRule(String key) {
     return rules.isEmpty() ? null : combineRules(pattern -> pattern.matches(key));
   }
 

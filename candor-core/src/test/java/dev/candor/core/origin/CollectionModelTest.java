@@ -42,12 +42,12 @@ class CollectionModelTest {
   }
 
   private final MemoryStore store = new MemoryStore();
-  private final ShardMetadata metadata = new ShardMetadata();
-  private final KeyIndex keyIndex = new KeyIndex(1, 1 << 20);
   private final List<SnapshotHistory.Entry> history = new ArrayList<>();
   private final Map<Integer, Row> rows = new HashMap<>();
   private final Map<String, ShardReader.StoredVersion> cached = new HashMap<>();
   private CollectionCatalog catalog = new CollectionCatalog();
+  private ShardMetadata metadata = new ShardMetadata();
+  private KeyIndex keyIndex = new KeyIndex(1, 1 << 20);
   private long tick = 10;
   private int lastMutationBytes;
 
@@ -259,6 +259,73 @@ class CollectionModelTest {
         .rejects(Change.createDelete("/lists/hidden"), Change.createDelete("/lists/a/1"));
   }
 
+  @Test
+  void truncatedRecordHidesNoCollectionUntilItCountsAgain() {
+    commitChanges(List.of(createPut("/lists/a", "row"), createPut("/lists/a/1", "1")));
+    commitChanges(
+        List.of(
+            Truncation.createStart("/lists/*"),
+            CollectionCatalog.createChange(
+                CollectionCatalog.Source.ROUTES,
+                List.of(CollectionDefinition.forStoredKeys("/lists/*")))));
+    var records = new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, new Mutations(), 1);
+
+    assertThat(readThroughCache("/lists/a")).contains("/lists/a/1");
+    assertThat(records.writesCollection(ChangeBatch.of(List.of(Change.createDelete("/lists/a")))))
+        .isTrue();
+    commitChanges(List.of(WithheldKeys.createRelease("/lists/*")));
+    assertThat(readThroughCache("/lists/a")).isEqualTo(REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"truncation", "withholding", "both", "truncation and new definition"})
+  void backupHasNoHiddenRowAndStaysConsistent(String cause) {
+    List<Change> changes = new ArrayList<>(List.of(createDefinition(2)));
+    for (int id = 0; id < 20_000; id++) {
+      changes.add(new Row(id, "HIDDEN", id, 1).toChange());
+    }
+    changes.add(createPut("/orders/1/note", "kept"));
+    commitChanges(changes);
+    if (!cause.equals("withholding")) {
+      commitChanges(List.of(Truncation.createStart("/orders/*")));
+    }
+    int limit = cause.endsWith("definition") ? 3 : 2;
+    Row laterRow = new Row(7, "A", 1, 1);
+    commitChanges(List.of(laterRow.toChange(), createDefinition(limit)));
+    if (!cause.startsWith("truncation")) {
+      commitChanges(List.of(WithheldKeys.createWithholding("/orders/*", "copying")));
+    }
+    List<String> keys = List.of("/orders/1", "/orders/7", "/books/A", "/books/HIDDEN");
+    List<String> expectedBodies = keys.stream().map(this::readThroughCache).toList();
+
+    HiddenRecords.deleteAll(store.openSnapshot(), store::apply);
+    metadata = ShardMetadata.load(store.openSnapshot());
+    keyIndex = new KeyIndex(1, 1 << 20);
+    commitChanges(List.of());
+
+    store
+        .openSnapshot()
+        .scan(
+            new byte[0],
+            new byte[] {-1},
+            (key, value) ->
+                assertThat(List.of(key, value))
+                    .noneMatch(
+                        bytes ->
+                            new String(bytes, StandardCharsets.ISO_8859_1).contains("HIDDEN")));
+    assertThat(keys).map(this::readThroughCache).isEqualTo(expectedBodies);
+
+    // The source copies the table again.
+    commitChanges(List.of(laterRow.toChange(), WithheldKeys.createRelease("/orders/*")));
+    while (catalog.hasWork()) {
+      commitChanges(List.of(createDefinition(limit)));
+    }
+    assertThat(readThroughCache("/books/A")).isEqualTo("[{\"id\":7,\"price\":1}]");
+    assertThat(readThroughCache("/books/HIDDEN")).isEqualTo("[]");
+    assertThat(readThroughCache("/orders/1/note")).isEqualTo("kept");
+    assertThat(metadata.getKeyCount()).isEqualTo(3);
+  }
+
   private Change changeRandomRow(SplittableRandom random, int deletePercent) {
     Row marker = rows.values().stream().filter(row -> row.symbol == null).findAny().orElse(null);
     int id = marker != null && random.nextInt(50) == 0 ? marker.id : random.nextInt(1_500);
@@ -355,6 +422,7 @@ class CollectionModelTest {
     }
     catalog = records.getCollectionCatalog();
     lastMutationBytes = mutations.getByteCount();
+    metadata.save(mutations);
     store.apply(mutations);
     history.add(new SnapshotHistory.Entry(tick, store.openSnapshot()));
     cached.replaceAll(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.TickRange;
 import dev.candor.client.Version;
 import dev.candor.core.causal.Position;
+import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.ShardReader;
@@ -36,6 +37,7 @@ class SequencerTest {
   private final List<Delta> deltas = new ArrayList<>();
   private ManualStorage storage = new ManualStorage(new MemoryStore());
   private Leadership leadership;
+  private List<CollectionDefinition> routeCollections = List.of();
   private boolean isDiskStalled;
   private long nowNanos;
   private int tickMillis = 10;
@@ -54,7 +56,7 @@ class SequencerTest {
             null,
             clock,
             () -> new WriteIndexes(0, 1, 1 << 17),
-            List::of,
+            () -> routeCollections,
             (delta, _) -> deltas.add(delta));
     long epoch = deltas.size() + 1L;
     leadership =
@@ -251,6 +253,49 @@ class SequencerTest {
 
     assertThat(read("/b").value().body()).asString().isEqualTo(expectedValue);
     assertThat(put("/b", "3")).isEqualTo(read("/b").value().version());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/carts/alice/pears, /carts/alice", "/carts/bob/pears, /carts/bob"})
+  void collectionOfAnUndecidedMemberIsRefused(String memberKey, String collectionKey) {
+    routeCollections = List.of(CollectionDefinition.forStoredKeys("/carts/*"));
+    write(createPut("/carts/alice/apples", "1"), createPut("/carts/carol/apples", "1"));
+    advanceMillis(20);
+
+    sealUndecidedCommit(createPut(memberKey, "2"));
+
+    assertThat(tryRead(collectionKey)).isNull();
+    assertThat(read("/carts/carol").value().body()).asString().contains("apples");
+  }
+
+  @Test
+  void pathBelowAnUndecidedPrefixPurgeIsRefused() {
+    Version version = put("/a", "1");
+
+    sealUndecidedCommit(Change.createDelete(PurgeKeys.forSubtree(0, "/news/")));
+
+    assertThat(tryRead(PurgeKeys.forPath("/news/today"))).isNull();
+    assertThat(read("/a").value().version()).isEqualTo(version);
+  }
+
+  @Test
+  void conditionsCompareTheVersionThatARemovedCollectionHasRaised() {
+    Version written = put("/carts/alice", "1");
+    routeCollections = List.of(CollectionDefinition.forStoredKeys("/carts/*"));
+    advanceMillis(1_000);
+    routeCollections = List.of();
+    advanceMillis(1_000);
+    Version served = read("/carts/alice").value().version();
+    assertThat(served).isGreaterThan(written);
+
+    List<WriteResult> superseded =
+        submit(createIfMatch("/carts/alice", written), Change.createDelete("/carts/alice"));
+    List<WriteResult> current =
+        submit(createIfMatch("/carts/alice", served), createPut("/carts/alice", "2"));
+    advanceMillis(10);
+
+    assertThat(superseded).containsExactly(new Refused(Cause.PRECONDITION_FAILED));
+    assertThat(current).singleElement().isInstanceOf(Written.class);
   }
 
   @Test
@@ -738,6 +783,18 @@ class SequencerTest {
     assertThat(results).containsExactly(true);
   }
 
+  /** Returns once the tick of {@code change} is sealed, while its sync is still failing. */
+  private void sealUndecidedCommit(Change change) {
+    storage.isSyncFailing = true;
+    storage.canReserveTicks = true;
+    submit(Precondition.NONE, change);
+    for (int count = 0; count < 100; count++) {
+      advanceMillis(100);
+      storage.completeReads();
+    }
+    assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(10_000_000);
+  }
+
   /** Returns once the delete is durable, and before its inverse has been built. */
   private List<WriteResult> storeSlowDelete(String key) {
     isDiskStalled = true;
@@ -797,9 +854,14 @@ class SequencerTest {
   }
 
   private StoredVersion read(String key) {
+    return tryRead(key).versions().getFirst().getLast();
+  }
+
+  /** Returns null if the read is refused. */
+  private ShardReader.Result tryRead(String key) {
     List<ShardReader.Result> results = new ArrayList<>();
     leadership.getSequencer().read(List.of(new Lookup(key, Lookup.LATEST)), results::add, nowNanos);
     storage.completeReads();
-    return results.getFirst().versions().getFirst().getLast();
+    return results.getFirst();
   }
 }

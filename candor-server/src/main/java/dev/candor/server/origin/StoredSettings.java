@@ -59,6 +59,7 @@ record StoredSettings(NodeConfig config, MappingAgreement mapping) {
         for (String key : keys) {
           if (placement.applyAsInt(key) != shard
               && !Keys.isReserved(key)
+              && StoredRecord.findUntruncated(view, key) != null
               && !MisplacedRows.isMarker(view, key)) {
             return "shard %d stores the key %s, but this origin's 'routes[].placement' puts it on shard %d; Candor does not move data, so restore the earlier rules on every node"
                 .formatted(shard, key, placement.applyAsInt(key));

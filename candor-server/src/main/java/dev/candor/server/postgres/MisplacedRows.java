@@ -98,7 +98,10 @@ public final class MisplacedRows implements AutoCloseable {
     Matcher reason =
         REASON_PATTERN.matcher(
             new String(Objects.requireNonNull(stored.content().body()), StandardCharsets.UTF_8));
-    return reason.matches() ? Integer.valueOf(reason.group(1)) : null;
+    // Loading the truncations for every row of a scan would cost more than this second lookup.
+    return reason.matches() && StoredRecord.findUntruncated(view, key) != null
+        ? Integer.valueOf(reason.group(1))
+        : null;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.candor.server.store;
 
 import dev.candor.core.origin.CommitOutcome;
+import dev.candor.core.origin.HiddenRecords;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -113,7 +114,9 @@ public final class BackupArchive {
     }
   }
 
-  /** Rewrites a checkpoint, which verifies it and leaves out deleted and replaced values. */
+  /**
+   * Rewrites a checkpoint, which verifies it and leaves out deleted, replaced and hidden values.
+   */
   private static void createCompactCheckpoint(
       ShardStore store, DataDirectory directory, Path target) throws IOException {
     Path source = directory.resolve(SOURCE_DIRECTORY);
@@ -122,6 +125,14 @@ public final class BackupArchive {
       store.createCheckpoint(source);
       try (RocksStore copy = RocksStore.openDirectory(source, 0)) {
         awaitSeal(copy, store);
+        try (StoreSnapshot view = copy.openSnapshot()) {
+          HiddenRecords.deleteAll(
+              view,
+              deletes -> {
+                copy.write(deletes.getEncoded());
+                copy.flushIfDue(System.nanoTime());
+              });
+        }
         copy.compactFully();
       }
       // Reopening starts a manifest that names no key of the replaced files.

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoredPlacement;
 import dev.candor.core.wire.WireWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +55,22 @@ class SingleCopyStoreTest {
               () -> BackupArchive.write(store, directory, OutputStream.nullOutputStream()))
           .hasMessageContaining("last commit was too slow");
     }
+  }
+
+  @Test
+  void backupOmitsTruncatedRows() throws Exception {
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    try (DataDirectory directory = DataDirectory.lock(root);
+        SingleCopyStore store = SingleCopyStore.open(directory, 1 << 20)) {
+      directory.writeFile(DataDirectory.IDENTITY_FILE, "");
+      store.append(TruncatedStore.createMutations());
+
+      BackupArchive.write(store, directory, backup);
+    }
+
+    assertThat(backup.toString(StandardCharsets.ISO_8859_1))
+        .contains(TruncatedStore.LIVE_BODY)
+        .doesNotContain(TruncatedStore.TRUNCATED_BODY);
   }
 
   private static WireWriter encodeNumbers(long... numbers) {
