@@ -1,6 +1,6 @@
 # An edge that dies between a POST and its purge loses the purge
 
-Fixed for the request's own path, and open for other pages. The project's own documents recorded this limit; the arguments are a model's.
+Fixed for the request's own path and for [declared tags](lost-response-keeps-tagged-pages.md), and open for other pages. The project's own documents recorded this limit; the arguments are a model's.
 
 **Symptom.** The application processes an unsafe request, and its edge is killed. The client gets no answer, and the old page stays until it expires. A running edge did not purge either if the application committed and then crashed or timed out, if its own proxy answered 502 or 504, or if an HTTP/2 client reset its stream after the last byte.
 
@@ -33,6 +33,6 @@ Purging only after an edge's death would remove the first row, but leave the pag
 
 Pages with declared inputs are not affected. An application can also purge at an origin, and repeat that until it gets 204.
 
-**Test.** `UpstreamCallTest`, `PageOrderIT.purgesAfterALostResponseDoNotRejectASlowRenderWithABusyInput` and `PurgeLossIT`. The remaining case is an [assumption](../../docs/promises.md#assumptions).
+**Test.** `UpstreamCallTest`, `PageOrderIT.purgesAfterALostResponseDoNotRejectASlowRenderWithABusyInput` and `PurgeLossIT`. The remaining case is an [assumption](../../docs/promises.md#assumptions), and `PurgeLossIT.undeclaredTagIsPurgedAlthoughTheResponseIsLost` is expected to fail.
 
 **Cost.** Every unsafe request first waits for a round trip and a commit at the origin; before, only the first after an idle second did. After a lost response, its path is rendered twice a second until the timeout. A path's purge writes two keys. The wire format changed.

@@ -24,4 +24,23 @@ During a rollout from one upstream to another on two edges, each served only its
 
 **Found and fixed: the pages returned with their URL.** A blue-green deployment goes back to the first URL with a third release, and all 80 reads were then hits of the first release. An edge now keeps only the pages of upstreams that one of its routes has. That also holds for what it stores as an owner, since another edge would otherwise get those pages from it. All 80 reads were then new. `PageReloadIT.storedPageIsNotServedAfterItsUpstreamHasLeftAndReturned` failed before.
 
-A reload scans the cache on a thread of its own, and an owner keeps no page for edges with another URL. Pages still return if another route has kept their URL meanwhile. About 35 lines were added.
+A reload scans the cache on a thread of its own, and an owner keeps no page for edges with another URL. About 35 lines were added.
+
+## A URL that another route has kept
+
+Found by a model that ran the documented exceptions on real processes and wrote none of the code.
+
+`/pages/**` went from blue to green and back while `/reports/**` stayed on blue, and all 302 reads were hits of the first release. An edge now keeps a page only while the route of its own path has its upstream. The scan after a reload uses that reload's routes, even if the next has begun. `PageReloadIT.storedPageDoesNotReturnWithAnUpstreamThatAnotherRouteHasKept` failed before. Storing a page costs one more lookup of its route.
+
+## Open: a name that moves
+
+If the upstream's name moves to a new deployment, a render within 3 s, or while lookups fail, still goes to the former one. A purge that preceded that render does not end its page. `PageReloadIT.pageThatIsPurgedWhileLookupsFailIsNotServedAfterTheNameHasMoved` is expected to fail.
+
+Until its resolver gives the new address, an edge sees the same as in a run in which the name stays and the application has changed at the old address. It must render there in that run. So only the time after the discovery can be fixed. These designs were considered, and none was built:
+
+| Design | Problem |
+| --- | --- |
+| Drop the pages whose address has left the name | A name whose addresses rotate every few seconds would keep no page. |
+| Drop only those that no later lookup confirms | A confirmation takes 3 to 6 s with the JVM's cache, so the same holds for a rotation of 5 s. The JVM also hides failed lookups behind its last answer. |
+| Purge the path again when the address leaves | With rotation, each repeat causes the next, in all regions. |
+| Confirm only the pages that were rendered just after a requested purge | The most promising. A page without inputs or tags does not know its purge's version yet. |

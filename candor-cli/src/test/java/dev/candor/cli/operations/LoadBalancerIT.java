@@ -1,6 +1,7 @@
 package dev.candor.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Browser;
@@ -13,6 +14,7 @@ import dev.candor.client.TrustStores;
 import dev.candor.server.transport.LinkRule;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,6 +69,7 @@ class LoadBalancerIT {
           .ignoreException(UncheckedIOException.class)
           .untilAsserted(() -> assertStatus("/keys/a", 200));
       assertWatchIsNotBuffered();
+      assertTruncationIsVisible(application);
 
       // The client's address selects one edge, so each of them has to fail.
       for (ClusterManifest.Node edge : cluster.getEdges()) {
@@ -141,11 +145,41 @@ class LoadBalancerIT {
     }
   }
 
+  /** The client offers HTTP/2, as a browser does. The body fails once the client has its head. */
+  private void assertTruncationIsVisible(ScriptedApplication application) throws Exception {
+    Semaphore receivedHeads = new Semaphore(0);
+    application.addPath(
+        "/app/truncated",
+        (exchange, _) -> {
+          exchange.getResponseHeaders().add("X-Accel-Buffering", "no");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write('a');
+          exchange.getResponseBody().flush();
+          receivedHeads.acquire();
+          throw new IOException("the application crashes within its body");
+        });
+    try (HttpClient client = createClient()) {
+      for (URI url : urls) {
+        var request =
+            HttpRequest.newBuilder(url.resolve("/app/truncated"))
+                .timeout(Duration.ofSeconds(20))
+                .build();
+        InputStream body = client.send(request, HttpResponse.BodyHandlers.ofInputStream()).body();
+        assertThat(body.read()).isEqualTo('a');
+        receivedHeads.release();
+        assertThatIOException().as("%s", url).isThrownBy(body::readAllBytes);
+      }
+    }
+  }
+
+  private HttpClient createClient() throws Exception {
+    return HttpClient.newBuilder()
+        .sslContext(TrustStores.createContext(directory.resolve("ca.crt")))
+        .build();
+  }
+
   private void assertWatchIsNotBuffered() throws Exception {
-    HttpClient client =
-        HttpClient.newBuilder()
-            .sslContext(TrustStores.createContext(directory.resolve("ca.crt")))
-            .build();
+    HttpClient client = createClient();
     try {
       for (URI url : urls) {
         var request = HttpRequest.newBuilder(url.resolve("/_candor/watch?key=/keys/a")).build();

@@ -18,9 +18,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What SIGHUP does to the requests that an edge process is proxying. */
 @Timeout(60)
@@ -138,6 +141,61 @@ class PageReloadIT {
   }
 
   @Test
+  void storedPageDoesNotReturnWithAnUpstreamThatAnotherRouteHasKept() throws Exception {
+    try (var blue = new ScriptedApplication();
+        var green = new ScriptedApplication()) {
+      blue.addCounter("/app/returning", "Cache-Control", "max-age=600");
+      blue.addCounter("/reports/kept", "Cache-Control", "max-age=600");
+      String routes =
+          "{path: /app/**, access: public, upstream: '%s'}, {path: /reports/**, access: public, upstream: '"
+              + blue.getUrl()
+              + "'}";
+      reloadRoutes(routes.formatted(blue.getUrl()));
+      assertThat(edge.get("/app/returning").body()).isEqualTo("1");
+      assertThat(edge.get("/reports/kept").body()).isEqualTo("1");
+
+      reloadRoutes(routes.formatted(green.getUrl()));
+      reloadRoutes(routes.formatted(blue.getUrl()));
+
+      assertThat(edge.get("/app/returning").body()).isEqualTo("2");
+      assertThat(edge.get("/reports/kept").body()).isEqualTo("1");
+    }
+  }
+
+  /**
+   * The edge renders the page at the address that it still has
+   * (journal/bugs/former-upstream-survives-a-purge.md).
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void pageThatIsPurgedWhileLookupsFailIsNotServedAfterTheNameHasMoved() throws Exception {
+    Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost app.test\n");
+    try (var former = new ScriptedApplication();
+        var resolving =
+            SeparateEdge.start(
+                cluster,
+                "region: dns\nroutes: [{path: /app/**, access: public, upstream: '%s'}]"
+                    .formatted(former.getUrl().replace("127.0.0.1", "app.test")),
+                Map.of("CANDOR_JAVA_OPTS", "-Djdk.net.hosts.file=" + hosts))) {
+      former.addPath(
+          "/app/fees", (exchange, _) -> send(exchange, 200, "former", "Surrogate-Key", "fees"));
+      former.addCounter("/app/uncached");
+      await().until(() -> resolving.get("/app/fees").body().equals("former"));
+
+      Files.writeString(hosts, "127.0.0.1 localhost\n");
+      String version =
+          getField(
+              cluster.send("PURGE", URI.create(cluster.getOrigin(0).url() + "/app/fees"), ""),
+              "Candor-Version");
+      resolving.get("/app/fees", "Candor-After", version);
+      Files.writeString(hosts, "127.0.0.1 localhost\n127.0.0.2 app.test\n");
+      await().until(() -> resolving.get("/app/uncached").statusCode() == 502);
+
+      assertThat(resolving.get("/app/fees").body()).isNotEqualTo("former");
+    }
+  }
+
+  @Test
   void downloadOutlastsAReloadAfterItsJwtHasExpired() throws Exception {
     try (var application = new ScriptedApplication()) {
       application.addCounter("/app/other");
@@ -169,11 +227,14 @@ class PageReloadIT {
   }
 
   private static void reloadRoute(String access, String upstream) throws IOException {
+    reloadRoutes("{path: /app/**, access: %s, upstream: '%s'}".formatted(access, upstream));
+  }
+
+  private static void reloadRoutes(String routes) throws IOException {
     int logLength = edge.readLog().length();
-    edge.writeSettings(
-        createSettings("{path: /app/**, access: %s, upstream: '%s'}".formatted(access, upstream)));
+    edge.writeSettings(createSettings(routes));
     edge.sendSighup();
-    await().until(() -> edge.readLog().substring(logLength).contains("Reloaded 1 routes"));
+    await().until(() -> edge.readLog().substring(logLength).contains("Reloaded "));
   }
 
   private static String createSettings(String routes) {

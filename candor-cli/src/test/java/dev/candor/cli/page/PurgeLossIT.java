@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.LocalCluster;
+import dev.candor.cli.SeparateEdge;
 import dev.candor.cli.cluster.ClusterManifest.Node;
 import dev.candor.core.page.PurgeKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unsafe requests whose response never reaches a running edge, on real processes. */
 @Timeout(90)
@@ -174,10 +180,7 @@ class PurgeLossIT {
     startCluster(1);
     String postPath = cluster.findKey("/edit/", 0);
     String tag = cluster.findKey(PurgeKeys.forTag(""), 1).substring(PurgeKeys.forTag("").length());
-    application.addPath(
-        PAGE_PATH,
-        (exchange, _) ->
-            ScriptedApplication.send(exchange, 200, content.get(), "Surrogate-Key", tag));
+    addTaggedPage(tag);
     application.addCounter(postPath, "Cache-Group-Invalidation", '"' + tag + '"');
     await().until(this::isHit);
 
@@ -200,6 +203,105 @@ class PurgeLossIT {
     await().during(Duration.ofSeconds(1)).until(this::isHit);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declaredTagIsPurgedAlthoughTheResponseIsLost(boolean killsEdge) throws Exception {
+    shardCount = 2;
+    startCluster(1);
+
+    loseResponse("/accounts/ann%40example/orders", "account-ann@example", killsEdge);
+
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(() -> assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new"));
+  }
+
+  /**
+   * No node can tell which tags a lost response had (journal/bugs/edge-dies-before-its-purge.md).
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undeclaredTagIsPurgedAlthoughTheResponseIsLost() throws Exception {
+    startCluster(1);
+
+    loseResponse("/edit", "article", false);
+
+    Thread.sleep(1_100);
+    assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new");
+  }
+
+  private void loseResponse(String postPath, String tag, boolean killsEdge) {
+    addTaggedPage(tag);
+    application.addPath(
+        URI.create(postPath).getPath(),
+        (_, _) -> {
+          if (killsEdge) {
+            killForwarder();
+          }
+          content.set("new");
+          throw new IOException("the response that names the tag is lost");
+        });
+    await().until(this::isHit);
+    await()
+        .ignoreException(UncheckedIOException.class)
+        .until(
+            () ->
+                content.get().equals("new")
+                    || cluster.send("POST", URI.create(forwarder.url() + postPath), "").statusCode()
+                        == 200);
+  }
+
+  @Test
+  @ExpectedToFail
+  void stoppingEdgeWaitsForTheResponseThatNamesAPurge() throws Exception {
+    startCluster(1);
+    addTaggedPage("article");
+    await().until(this::isHit);
+    String settings =
+        "region: stopping\nroutes: [{path: /**, access: public, upstream: '%s'}]"
+            .formatted(application.getUrl());
+    try (SeparateEdge edge = SeparateEdge.start(cluster, settings);
+        HttpClient client = HttpClient.newHttpClient()) {
+      var exitCode = new FutureTask<>(edge::stop);
+      application.addPath(
+          "/edit",
+          (exchange, _) -> {
+            Thread.startVirtualThread(exitCode);
+            // Other requests get 5 s.
+            Thread.sleep(7_000);
+            content.set("new");
+            ScriptedApplication.send(exchange, 200, "", "Cache-Group-Invalidation", "\"article\"");
+          });
+      await().until(() -> edge.getAdmin("/readyz?shard=0").statusCode() == 200);
+
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + edge.getHttpPort() + "/edit"))
+                  .POST(HttpRequest.BodyPublishers.noBody())
+                  .build(),
+              HttpResponse.BodyHandlers.ofString());
+
+      assertThat(response.statusCode()).isEqualTo(200);
+      assertThat(exitCode.get()).isZero();
+      assertThat(
+              cluster
+                  .get(
+                      reader,
+                      PAGE_PATH,
+                      "Candor-After",
+                      PageCluster.getField(response, "Candor-Version"))
+                  .body())
+          .isEqualTo("new");
+    }
+  }
+
+  private void addTaggedPage(String tag) {
+    application.addPath(
+        PAGE_PATH,
+        (exchange, _) ->
+            ScriptedApplication.send(exchange, 200, content.get(), "Surrogate-Key", tag));
+  }
+
   private void startCluster(int replicaCount, String... flags) throws IOException {
     application = new ScriptedApplication();
     Stream<String> commonFlags =
@@ -208,7 +310,7 @@ class PurgeLossIT {
             "--edges-per-region=1",
             "--shards=" + shardCount,
             "--replicas=" + replicaCount,
-            "--set=routes=[{path: /key, access: public}, {path: /**, access: public, upstream: '%s'}]"
+            "--set=routes=[{path: /key, access: public}, {path: '/accounts/{id}/**', access: public, upstream: '%1$s', purged_tags: ['account-{id}']}, {path: /**, access: public, upstream: '%1$s'}]"
                 .formatted(application.getUrl()));
     cluster =
         LocalCluster.start(

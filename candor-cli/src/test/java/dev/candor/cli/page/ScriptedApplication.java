@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** An application server on loopback whose paths each test defines. */
 public final class ScriptedApplication implements AutoCloseable {
   /** Answers the {@code requestNumber}th request of a path, counted from 1. */
-  interface Script {
+  public interface Script {
     void respond(HttpExchange exchange, int requestNumber) throws Exception;
   }
 
@@ -42,7 +42,7 @@ public final class ScriptedApplication implements AutoCloseable {
   }
 
   /** Returns the count of the path's requests. */
-  AtomicInteger addPath(String path, Script script) {
+  public AtomicInteger addPath(String path, Script script) {
     AtomicInteger requestCount = new AtomicInteger();
     server.createContext(
         path,

@@ -9,12 +9,15 @@ import com.sun.net.httpserver.HttpExchange;
 import dev.candor.cli.Candor;
 import dev.candor.server.transport.LinkRule;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Large objects, ranges, prefix purges and routes that need no lease, on real processes. */
 @ExtendWith(PageCluster.Resolver.class)
@@ -85,6 +88,81 @@ class StaticFileIT {
 
     assertThat(pages.get("/pages/strict-ranges", "Range", "bytes=5-1").statusCode()).isEqualTo(400);
     assertThat(pages.get("/pages/strict-ranges").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void rangeIsNotCutFromACompressedBody() {
+    application.addPath(
+        "/pages/table",
+        (exchange, _) -> {
+          exchange.getResponseHeaders().add("Vary", "Accept-Encoding");
+          boolean isCompressed =
+              !exchange.getRequestHeaders().containsKey("Range")
+                  && exchange.getRequestHeaders().getFirst("Accept-Encoding").contains("gzip");
+          if (isCompressed) {
+            exchange.getResponseHeaders().add("Content-Encoding", "gzip");
+          }
+          sendFile(exchange, isCompressed ? "compressed" : "0123456789", "max-age=600");
+        });
+    assertThat(pages.get("/pages/table", "Accept-Encoding", "gzip").body()).isEqualTo("compressed");
+
+    assertThat(
+            pages.readEverywhere("/pages/table", "Range", "bytes=2-3", "Accept-Encoding", "gzip"))
+        .containsOnly("23");
+  }
+
+  @Test
+  void rangeLacksTheFieldsThatDescribeTheWholeContent() {
+    application.addPath(
+        "/pages/digest",
+        (exchange, _) ->
+            send(
+                exchange,
+                200,
+                "0123456789",
+                "Cache-Control",
+                "max-age=600",
+                "Content-Digest",
+                "sha-256=:AA==:",
+                "Content-MD5",
+                "AA==",
+                "Repr-Digest",
+                "sha-256=:AA==:"));
+    assertThat(getField(pages.get("/pages/digest"), "Content-Digest")).isNotEmpty();
+
+    HttpResponse<String> part = pages.get("/pages/digest", "Range", "bytes=2-3");
+
+    assertThat(part.body()).isEqualTo("23");
+    assertThat(part.headers().map())
+        .containsKey("repr-digest")
+        .doesNotContainKeys("content-digest", "content-md5");
+  }
+
+  @Test
+  void suffixOfAnEmptyBodyIsTheWholeBody() {
+    application.addPath(
+        "/pages/empty", (exchange, _) -> send(exchange, 200, "", "Cache-Control", "max-age=600"));
+
+    assertThat(pages.get("/pages/empty", "Range", "bytes=-5").statusCode()).isEqualTo(200);
+    assertThat(pages.get("/pages/empty", "Range", "bytes=0-").statusCode()).isEqualTo(416);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/pages/ann%40example/a, /pages/ann%40example",
+    "/pages/BTC%2FUSD/a, /pages/BTC%2FUSD",
+    "/pages/c%2B%2B/a, /pages/c%252B%252B",
+    "/pages/red%2Cblue/a, %2Fpages%2Fred%252Cblue"
+  })
+  void prefixPurgeTakesAPathAsItIsRequestedOrAsAnEscapedParameter(String path, String parameter) {
+    application.addCounter(URI.create(path).getPath(), "Cache-Control", "max-age=600");
+    assertThat(pages.get(path).body()).isEqualTo("1");
+
+    String version =
+        getField(
+            pages.sendToOrigin("POST", "/_candor/purge?prefix=" + parameter), "Candor-Version");
+
+    assertThat(pages.get(path, "Candor-After", version).body()).isEqualTo("2");
   }
 
   @Test

@@ -30,6 +30,11 @@ public final class CachedPage implements PageSlot {
   /** Null until a read has validated the page on this edge. */
   private volatile @Nullable Binding binding;
 
+  /** Until a lease-exempt page has a binding, an entry that a purge of its path invalidates. */
+  private @Nullable Entry pathEntry;
+
+  private boolean isSuperseded;
+
   private volatile VersionVector versions = VersionVector.EMPTY;
   private volatile @Nullable Object attachment;
   private volatile byte @Nullable [] compressedBody;
@@ -130,6 +135,25 @@ public final class CachedPage implements PageSlot {
   boolean isInvalidated() {
     Binding bound = binding;
     return bound != null && Stream.of(bound.entries).anyMatch(Entry::isInvalidated);
+  }
+
+  /** Returns the entry that a purge of a lease-exempt page invalidates, or null if it has none. */
+  @Nullable Entry findPathEntry() {
+    Binding bound = binding;
+    return bound == null || bound.entries.length == 0 ? pathEntry : bound.entries[0];
+  }
+
+  void setPathEntry(@Nullable Entry entry) {
+    pathEntry = entry;
+  }
+
+  /** Records that a dependency has changed, which a fetch can show before a delta does. */
+  void markSuperseded() {
+    isSuperseded = true;
+  }
+
+  boolean isSuperseded() {
+    return isSuperseded;
   }
 
   /** Enables hits, and returns whether that changes the weight. */

@@ -44,14 +44,11 @@ public final class EdgePages implements StateMachine {
       ToIntFunction<String> absentIdFunction) {
     self = environment.self().address();
     this.hitPath = hitPath;
-    store = new PageStore(cache);
-    PageContext context =
-        new PageContext(
-            environment,
-            state,
-            fills,
-            store,
-            new PathEntries(state, fills.getStore(), absentIdFunction));
+    var paths =
+        new PathEntries(
+            environment.topology()::getShard, state, fills.getStore(), absentIdFunction);
+    store = new PageStore(cache, paths);
+    PageContext context = new PageContext(environment, state, fills, store, paths);
     transfers = new PageTransfers(context);
     renders = new OwnerRenders(store, transfers);
     owners = new OwnerClient(context, renders);
@@ -119,9 +116,9 @@ public final class EdgePages implements StateMachine {
   }
 
   /**
-   * Calls back with null once the path's shard has recorded {@code intent} and shown that it can
-   * write, and otherwise with the cause. After null, exactly one of the next three methods must
-   * follow.
+   * Calls back with null once the shards of its path and tags have recorded {@code intent} and
+   * shown that they can write, and otherwise with the cause. After null, exactly one of the next
+   * three methods must follow.
    */
   public void registerIntent(
       PurgeIntent intent, Consumer<ReadResult.@Nullable Cause> callback, long nowNanos) {
@@ -146,8 +143,8 @@ public final class EdgePages implements StateMachine {
   }
 
   /**
-   * Purges the path of a request whose outcome is unknown, and then has the origin repeat that
-   * until the timeout.
+   * Purges the path and declared tags of a request whose outcome is unknown, and then has the
+   * origins repeat that until the timeout.
    */
   public void abandonIntent(PurgeIntent intent, long nowNanos) {
     purges.abandonIntent(intent, nowNanos);

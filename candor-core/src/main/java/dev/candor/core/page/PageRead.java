@@ -364,6 +364,9 @@ final class PageRead {
       }
       case PATH_UNREACHABLE -> advanceWithoutPath(current, nowNanos);
       case SUPERSEDED -> {
+        if (page != null) {
+          page.markSuperseded();
+        }
         if (renderCount >= MAX_RENDER_COUNT
             && current.getRefusal().cause() == ReadResult.Cause.SHARD_UNREACHABLE) {
           yield new PageResult.Refused(current.getRefusal());
@@ -403,7 +406,7 @@ final class PageRead {
   private @Nullable PageResult advanceUndecided(
       Validation current, CachedPage page, long nowNanos) {
     if (renderSource == RenderSource.OTHER
-        && (page.isInvalidated() || !current.isBlockedByLease(nowNanos))) {
+        && (context.paths().mayBePurged(page) || !current.isBlockedByLease(nowNanos))) {
       // The owner may hold the same page without having seen that.
       isPathUnreachable = true;
       validation = null;

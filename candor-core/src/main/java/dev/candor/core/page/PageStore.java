@@ -17,8 +17,10 @@ final class PageStore {
   private static final int MAX_VARY_LIST_COUNT = 8;
 
   private final PageCache cache;
+  private final PathEntries paths;
 
-  PageStore(PageCache cache) {
+  PageStore(PageCache cache, PathEntries paths) {
+    this.paths = paths;
     this.cache = cache;
   }
 
@@ -86,6 +88,7 @@ final class PageStore {
       return null;
     }
     CachedPage cached = new CachedPage(page, ageMillis, receivedNanos);
+    paths.trackPurges(cached);
     addVaryList(request.key(), page.varyNames());
     cache.put(getSlotKey(page), cached);
     PageSlot bypass = cache.peek(getBypassKey(request));

@@ -147,7 +147,8 @@ final class PageTransfers {
                     || page.isInvalidated()
                     || page.isExpired(nowNanos)
                 ? new RenderOutcome.Abandoned()
-                : new RenderOutcome.Storable(page.getPage(), page.getAgeMillis(nowNanos));
+                : new RenderOutcome.Storable(
+                    context.paths().confirmPath(page), page.getAgeMillis(nowNanos));
         context.send(
             lookup.sender,
             new PageMessage.Outcome(

@@ -59,19 +59,19 @@ final class PurgeClient {
       callback.accept(ReadResult.Cause.OVERLOADED);
       return;
     }
-    intent.requestId = nextRequestId++;
-    renewedIntents.add(intent);
-    sendIntent(
-        intent,
-        Phase.BEGIN,
-        List.of(),
+    intent.unconfirmedCount = 1 + intent.tagIntents.size();
+    Consumer<@Nullable Version> listener =
         version -> {
-          if (version == null) {
-            endedIntents.add(intent);
+          intent.isRefused |= version == null;
+          if (--intent.unconfirmedCount == 0) {
+            if (intent.isRefused) {
+              endedIntents.add(intent);
+            }
+            callback.accept(intent.isRefused ? ReadResult.Cause.SHARD_UNREACHABLE : null);
           }
-          callback.accept(version == null ? ReadResult.Cause.SHARD_UNREACHABLE : null);
-        },
-        nowNanos);
+        };
+    beginIntent(intent, listener, nowNanos);
+    intent.tagIntents.forEach(tagIntent -> beginIntent(tagIntent, listener, nowNanos));
   }
 
   void completeIntent(
@@ -80,6 +80,7 @@ final class PurgeClient {
       Consumer<@Nullable Version> callback,
       long nowNanos) {
     intent.deadlineNanos = nowNanos + EdgePages.PURGE_TIMEOUT_NANOS;
+    intent.tagIntents.forEach(tagIntent -> tagIntent.deadlineNanos = intent.deadlineNanos);
     intent.unconfirmedCount = 1 + responseKeys.size();
     if (!responseKeys.isEmpty()) {
       sendIntent(intent, Phase.ANSWER, responseKeys, _ -> {}, nowNanos);
@@ -103,11 +104,15 @@ final class PurgeClient {
       lostIntents.put(intent.key, intent);
     }
     sendIntent(intent, Phase.END, List.of(), _ -> {}, nowNanos);
+    if (!intent.isResponseLost) {
+      intent.tagIntents.forEach(tagIntent -> cancelIntent(tagIntent, nowNanos));
+    }
   }
 
   void abandonIntent(PurgeIntent intent, long nowNanos) {
     intent.isResponseLost = true;
     completeIntent(intent, List.of(), _ -> {}, nowNanos);
+    intent.tagIntents.forEach(tagIntent -> abandonIntent(tagIntent, nowNanos));
   }
 
   /** Makes one attempt for an edge that cannot reach the origin itself. */
@@ -154,6 +159,13 @@ final class PurgeClient {
         sendIntent(intent, Phase.RENEW, List.of(), _ -> {}, nowNanos);
       }
     }
+  }
+
+  private void beginIntent(
+      PurgeIntent intent, Consumer<@Nullable Version> callback, long nowNanos) {
+    intent.requestId = nextRequestId++;
+    renewedIntents.add(intent);
+    sendIntent(intent, Phase.BEGIN, List.of(), callback, nowNanos);
   }
 
   /** The last purge covers a time in which no origin ran. */

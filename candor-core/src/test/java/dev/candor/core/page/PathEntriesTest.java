@@ -23,7 +23,7 @@ class PathEntriesTest {
   private final CausalState state = new CausalState(1, 0);
   private final EntryStore store = new EntryStore(state, new MapEntryCache());
   private final DeltaReceiver receiver = new DeltaReceiver(state, store, 0);
-  private final PathEntries paths = new PathEntries(state, store, _ -> KEY_ID);
+  private final PathEntries paths = new PathEntries(_ -> 0, state, store, _ -> KEY_ID);
 
   @BeforeEach
   void joinStream() {

@@ -97,6 +97,51 @@ class PurgeClientTest {
   }
 
   @Test
+  void declaredTagIsRegisteredAtItsShardUntilThePurgesOfTheResponseAreConfirmed() {
+    var intent = new PurgeIntent(LIVE_PATH, TIMEOUT, List.of("shard-1"));
+    List<String> verdicts = registerIntent(intent);
+    confirmPurges(0);
+    assertThat(verdicts).isEmpty();
+    assertThat(confirmPurges(1)).containsExactly("BEGIN");
+    assertThat(verdicts).containsExactly("purgeable");
+
+    edge.completeIntent(intent, List.of(), _ -> {}, region.nowNanos);
+
+    assertThat(confirmPurges(1)).isEmpty();
+    assertThat(confirmPurges(0)).containsExactly(intent.getKey());
+    assertThat(confirmPurges(0)).containsExactly("END");
+    assertThat(confirmPurges(1)).containsExactly("END");
+    assertThat(edge.isIdle()).isTrue();
+  }
+
+  @Test
+  void requestIsRefusedIfTheShardOfADeclaredTagIsSilent() {
+    List<String> verdicts = registerIntent(new PurgeIntent(LIVE_PATH, TIMEOUT, List.of("shard-1")));
+    confirmPurges(0);
+
+    region.advanceMillis(5_100);
+
+    assertThat(verdicts).containsExactly("SHARD_UNREACHABLE");
+    assertThat(confirmPurges(0)).endsWith("END");
+    assertThat(confirmPurges(1)).endsWith("END");
+  }
+
+  @Test
+  void lostResponsePurgesADeclaredTagUntilTheTimeout() {
+    var intent = new PurgeIntent(LIVE_PATH, TIMEOUT, List.of("shard-1"));
+    registerIntent(intent);
+    confirmPurges(0);
+    confirmPurges(1);
+
+    edge.abandonIntent(intent, region.nowNanos);
+
+    assertThat(confirmPurges(1)).containsExactly(DEAD_KEY);
+    assertThat(confirmPurges(1)).containsExactly("RENEW", "END");
+    region.advanceMillis(TIMEOUT.toMillis() + 100);
+    assertThat(confirmPurges(1)).contains("RENEW").endsWith(DEAD_KEY);
+  }
+
+  @Test
   void limitOnLostResponsesRefusesFurtherRequests() {
     for (int index = 0; index < PurgeClient.MAX_LOST_PATH_COUNT; index++) {
       edge.abandonIntent(new PurgeIntent(LIVE_PATH + index, TIMEOUT), region.nowNanos);

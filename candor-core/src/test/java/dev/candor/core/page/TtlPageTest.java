@@ -8,6 +8,8 @@ import dev.candor.core.delta.KeySet;
 import dev.candor.core.page.PageRegion.Read;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Purges of pages that need no lease. No origin answers a fetch. */
 class TtlPageTest {
@@ -55,6 +57,64 @@ class TtlPageTest {
 
     assertThat(read.result).isNull();
     assertThat(region.renders).endsWith(read);
+  }
+
+  @Test
+  void ownerDoesNotServeAPurgedCopyThatItNeverValidated() {
+    storeCopyAtOwner();
+    region.receiveDelta(OWNER, ++tick, PURGE);
+    region.advanceMillis(5_000);
+
+    Read read = region.startRead(OWNER, REQUEST);
+
+    assertThat(read.result).isNull();
+    assertThat(region.renders).endsWith(read);
+  }
+
+  @Test
+  void ownerServesAnUnpurgedCopyThatItNeverValidated() {
+    storeCopyAtOwner();
+    advanceWithLease(OWNER, 10_000);
+    region.advanceMillis(5_000);
+
+    assertThat(region.startRead(OWNER, REQUEST).result).isInstanceOf(PageResult.Served.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyFromAStoppingEdgeIsServedWithoutALeaseUnlessItIsPurged(boolean isPurged) {
+    region.receiveDelta(OWNER, tick, KeySet.EMPTY);
+    region.receiveDelta(READER, tick, KeySet.EMPTY);
+    region.startRead(OWNER, REQUEST).completeRender(createResponse(tick, 600_000));
+    for (int step = 0; step < 1_000; step++) {
+      region.receiveDelta(READER, tick + 1, KeySet.EMPTY);
+      advanceWithLease(OWNER, 100);
+    }
+    region.members = region.peers.subList(0, 2);
+    region.edges.get(OWNER).leave();
+    region.advanceMillis(200);
+    region.members = List.of(region.peers.get(READER));
+    region.receiveDelta(READER, ++tick, isPurged ? PURGE : KeySet.EMPTY);
+    region.advanceMillis(5_000);
+
+    Read read = region.startRead(READER, REQUEST);
+
+    assertThat(region.renders.contains(read)).isEqualTo(isPurged);
+    assertThat(read.result instanceof PageResult.Served).isEqualTo(!isPurged);
+  }
+
+  @Test
+  void edgeThatNeverHadALeaseRendersAPageOnce() {
+    region.advanceMillis(5_000);
+    region.startRead(OWNER, REQUEST).completeRender(createResponse(0, 600_000));
+
+    assertThat(region.startRead(OWNER, REQUEST).result).isInstanceOf(PageResult.Served.class);
+  }
+
+  private void storeCopyAtOwner() {
+    region.receiveDelta(OWNER, tick, KeySet.EMPTY);
+    region.receiveDelta(READER, tick, KeySet.EMPTY);
+    region.startRead(READER, REQUEST).completeRender(createResponse(tick, 600_000));
   }
 
   private void storePageThatAPurgeOvertook(long lifetimeMillis) {

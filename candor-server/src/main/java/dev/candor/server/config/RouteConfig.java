@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param cacheWithCookies whether the application's responses are known not to depend on Cookie
  * @param collection whether each of these keys lists the stored keys one segment below it
  * @param consistency whether pages without inputs or tags need a lease
+ * @param purgedTags the {@link TagTemplates} that are purged if the response to an unsafe request
+ *     is lost
  */
 public record RouteConfig(
     PathPattern path,
@@ -36,7 +38,8 @@ public record RouteConfig(
     @Nullable Duration responseTimeout,
     @Default("false") boolean cacheWithCookies,
     @Default("false") boolean collection,
-    @Default("strict") Consistency consistency) {
+    @Default("strict") Consistency consistency,
+    @Default("[]") List<String> purgedTags) {
   /** Who may read a route. */
   public enum Access {
     PUBLIC,
@@ -55,6 +58,9 @@ public record RouteConfig(
         "consistency",
         "ttl needs an upstream");
     path.checkSpelling("path");
+    ConfigException.require(
+        upstream != null || purgedTags.isEmpty(), "purged_tags", "needs an upstream");
+    TagTemplates.checkTemplates(purgedTags, path, "purged_tags");
     for (String origin : corsOrigins) {
       ConfigException.require(
           origin.matches("\\*|[a-z][a-z0-9+.-]*://[a-z0-9._:\\[\\]-]+")

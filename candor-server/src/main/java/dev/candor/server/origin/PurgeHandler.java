@@ -49,23 +49,33 @@ final class PurgeHandler implements HttpHandler {
     }
   }
 
-  /** The paths below a prefix are on every shard. */
+  /**
+   * The paths below a prefix are on every shard. {@code /a%40b} may be a path as it is requested,
+   * or the escaped parameter for the other path {@code /a@b}, so both are purged.
+   */
   private List<String> listSubtreeKeys(HttpExchange exchange) {
-    List<String> prefixes =
-        HttpExchange.parseParameters(exchange.getTarget()).getOrDefault("prefix", List.of());
+    List<String> prefixes = listPrefixes(exchange.getTarget());
+    Stream<String> undecodedPrefixes =
+        listPrefixes(exchange.getTarget().replace("%", "%25")).stream()
+            .filter(prefix -> prefix.startsWith("/"));
     if (prefixes.size() > MAX_PREFIX_COUNT) {
       throw Problem.createBadRequest(
               "too_many_prefixes",
               "a purge has " + prefixes.size() + " prefixes; the limit is " + MAX_PREFIX_COUNT)
           .toException();
     }
-    return prefixes.stream()
+    return Stream.concat(prefixes.stream(), undecodedPrefixes)
         .map(PurgeHandler::parsePath)
+        .distinct()
         .flatMap(
             path ->
                 IntStream.range(0, context.config().shards().size())
                     .mapToObj(shard -> PurgeKeys.forSubtree(shard, path)))
         .toList();
+  }
+
+  private static List<String> listPrefixes(String target) {
+    return HttpExchange.parseParameters(target).getOrDefault("prefix", List.of());
   }
 
   /** Purges {@code keys} and the tags in the request's fields. */
@@ -112,7 +122,7 @@ final class PurgeHandler implements HttpHandler {
               "wildcard_purge",
               "the path "
                   + path
-                  + " has a *, but a purge takes no wildcard; purge a prefix or a tag of the pages, or write a literal * as %2A")
+                  + " has a *, but a purge takes no wildcard; purge a prefix or a tag of the pages, or write a literal * as %2A, or in ?prefix= as %252A")
           .toException();
     }
     return path;

@@ -67,9 +67,9 @@ final class CaffeinePageCache implements PageCache {
     getSlots().asMap().remove(key, slot);
   }
 
-  /** Applies the key filter again after it has changed. Any thread may call it. */
-  void removeRejectedSlots() {
-    getSlots().asMap().keySet().removeIf(keyFilter.negate());
+  /** Applies a new state of the key filter, even if a later one has followed. Thread-safe. */
+  void removeRejectedSlots(Predicate<String> filter) {
+    getSlots().asMap().keySet().removeIf(filter.negate());
   }
 
   long getByteCount() {

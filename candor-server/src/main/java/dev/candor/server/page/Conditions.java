@@ -63,6 +63,7 @@ final class Conditions {
     FullHttpResponse notModified = Responses.create(HttpResponseStatus.NOT_MODIFIED);
     notModified.headers().set(response.headers());
     REPRESENTATION_NAMES.forEach(notModified.headers()::remove);
+    PageFields.CONTENT_DIGEST_NAMES.forEach(notModified.headers()::remove);
     return notModified;
   }
 
@@ -87,7 +88,13 @@ final class Conditions {
             ? Long.parseLong(range.group(1))
             : Math.max(0, length - Long.parseLong(range.group(3)));
     long last = range.group(2) != null ? Long.parseLong(range.group(2)) : Long.MAX_VALUE;
-    return last < first ? whole : selectRange(whole, first, Math.min(last, length - 1L));
+    // A suffix of an empty body is satisfiable (RFC 9110, 14.1.2), but no Content-Range describes
+    // it.
+    boolean isEmptySuffix =
+        length == 0 && range.group(3) != null && Long.parseLong(range.group(3)) > 0;
+    return last < first || isEmptySuffix
+        ? whole
+        : selectRange(whole, first, Math.min(last, length - 1L));
   }
 
   private static FullHttpResponse selectRange(FullHttpResponse whole, long first, long last) {
@@ -102,6 +109,7 @@ final class Conditions {
       return response;
     }
     whole.content().setIndex((int) first, (int) last + 1);
+    PageFields.CONTENT_DIGEST_NAMES.forEach(whole.headers()::remove);
     whole
         .headers()
         .set(HttpHeaderNames.CONTENT_RANGE, "bytes " + first + "-" + last + "/" + length);

@@ -27,6 +27,12 @@ final class PageFields {
   /** Stored pages share equal strings, which leaves the collector fewer objects to mark. */
   private static final FieldCache<String> SHARED_TEXTS = new FieldCache<>(text -> text);
 
+  /**
+   * These describe the bytes of one message, and so no 206 or 304 that derives from it (RFC 9530,
+   * 2).
+   */
+  static final List<String> CONTENT_DIGEST_NAMES = List.of("content-digest", "content-md5");
+
   private PageFields() {}
 
   /** Returns the value of a request field that selects a variant and reaches a shared render. */
@@ -72,7 +78,11 @@ final class PageFields {
           line.getValue(),
           (first, second) -> first + ", " + second);
     }
-    combined.computeIfPresent(ACCEPT_ENCODING, PageFields::normalizeValue);
+    // An application may compress a whole body but not its ranges, which are cut from the whole.
+    combined.computeIfPresent(
+        ACCEPT_ENCODING,
+        (name, value) ->
+            headers.contains(HttpHeaderNames.RANGE) ? null : normalizeValue(name, value));
     List<Field> fields = new ArrayList<>(combined.size());
     combined.forEach((name, value) -> fields.add(new Field(name, value)));
     return fields;
@@ -88,6 +98,7 @@ final class PageFields {
             .remove(HttpHeaderNames.CONTENT_LENGTH)
             .remove(HttpHeaderNames.CONTENT_ENCODING)
             .remove(HttpHeaderNames.ETAG);
+    CONTENT_DIGEST_NAMES.forEach(updates::remove);
     updates.names().forEach(headers::remove);
     headers.add(updates);
     // The stored body still depends on the fields that selected it.

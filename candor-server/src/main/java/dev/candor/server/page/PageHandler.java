@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -66,7 +67,9 @@ public final class PageHandler implements HttpHandler {
               capacityBytes >> 20);
     }
     router = new PageRouter(config, context.access());
-    cache = new CaffeinePageCache(capacityBytes, heap, context.clock(), router::hasUpstreamOf);
+    cache =
+        new CaffeinePageCache(
+            capacityBytes, heap, context.clock(), key -> router.getKeyFilter().test(key));
     services =
         new PageServices(
             context,
@@ -86,14 +89,16 @@ public final class PageHandler implements HttpHandler {
 
   /**
    * Returns an action that switches to the upstreams of {@code routes}, keeping those that remain.
-   * The pages of the others are dropped, since their URLs may return with another release.
+   * The pages of a path with another upstream are dropped, since their URL may return with another
+   * release.
    */
   public Runnable prepareUpstreams(List<RouteConfig> routes) {
     Runnable setUpstreams = router.prepareUpstreams(routes);
     return () -> {
       setUpstreams.run();
       // Every event loop waits for this action.
-      Thread.startVirtualThread(cache::removeRejectedSlots);
+      Predicate<String> keyFilter = router.getKeyFilter();
+      Thread.startVirtualThread(() -> cache.removeRejectedSlots(keyFilter));
     };
   }
 

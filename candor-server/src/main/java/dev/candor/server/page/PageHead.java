@@ -162,8 +162,8 @@ final class PageHead {
   private static HttpHeaders convertToGzip(HttpHeaders identity) {
     HttpHeaders headers =
         identity.copy().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
-    List.of("accept-ranges", "content-digest", "content-md5", "digest", "repr-digest")
-        .forEach(headers::remove);
+    List.of("accept-ranges", "digest", "repr-digest").forEach(headers::remove);
+    PageFields.CONTENT_DIGEST_NAMES.forEach(headers::remove);
     PageTags.addGzip(headers);
     return headers;
   }

@@ -6,6 +6,7 @@ import dev.candor.server.access.AccessControl;
 import dev.candor.server.config.JwtConfig;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PagesConfig;
+import dev.candor.server.config.PatternIndex;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpOptions;
@@ -20,13 +21,13 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ final class PageRouter {
   private static final Pattern AMBIGUOUS_SPELLING =
       Pattern.compile("(?i)\\\\|(?:/|%2f|%5c)(?:\\.|%2e){1,2}(?:[/;%]|$)");
 
+  private static final Pattern PATH_AND_UPSTREAM = Pattern.compile("(/[^? ]*+)[^ ]*+ ([^ ]++)");
+
   private final AccessControl access;
   private final PagesConfig config;
   private final boolean isSecurePort;
@@ -48,7 +51,7 @@ final class PageRouter {
   private final int maxConnections;
   private final List<String> ownAuthorities;
   private volatile Map<URI, UpstreamServer> upstreams = Map.of();
-  private volatile Set<String> upstreamUrls = Set.of();
+  private volatile Predicate<String> keyFilter = _ -> false;
   private final AtomicInteger revision = new AtomicInteger();
 
   PageRouter(NodeConfig node, AccessControl access) {
@@ -71,10 +74,10 @@ final class PageRouter {
    */
   Runnable prepareUpstreams(List<RouteConfig> routes) {
     Map<URI, UpstreamServer> servers = new HashMap<>();
-    Set<String> urls = new HashSet<>();
+    Predicate<String> filter = createKeyFilter(routes);
     for (RouteConfig route : routes) {
       if (route.upstream() != null) {
-        urls.add(route.upstream().toString());
+
         servers.computeIfAbsent(
             route.upstream(),
             url ->
@@ -84,7 +87,7 @@ final class PageRouter {
     }
     return () -> {
       upstreams = servers;
-      upstreamUrls = urls;
+      keyFilter = filter;
       revision.incrementAndGet();
     };
   }
@@ -179,10 +182,21 @@ final class PageRouter {
         + (isOwnAuthority ? authority.substring(0, authority.lastIndexOf(':')) : authority);
   }
 
-  /** Returns whether a route has the upstream in a text that contains a {@link #createKey key}. */
-  boolean hasUpstreamOf(String key) {
-    String[] parts = key.split(" ", 3);
-    return parts.length > 1 && upstreamUrls.contains(parts[1]);
+  /**
+   * Returns the test whether a text that contains a {@link #createKey key} names the upstream that
+   * the present routes give its path.
+   */
+  Predicate<String> getKeyFilter() {
+    return keyFilter;
+  }
+
+  private static Predicate<String> createKeyFilter(List<RouteConfig> routes) {
+    var patterns = new PatternIndex(routes.stream().map(RouteConfig::path).toList());
+    return key -> {
+      Matcher parts = PATH_AND_UPSTREAM.matcher(key);
+      int index = parts.find() ? patterns.findFirst(Keys.normalizeUrlPath(parts.group(1))) : -1;
+      return index >= 0 && parts.group(2).equals(String.valueOf(routes.get(index).upstream()));
+    };
   }
 
   /** Returns whether a response depends on a port in Host that {@link #createKey} has left out. */

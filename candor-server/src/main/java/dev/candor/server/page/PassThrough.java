@@ -75,7 +75,11 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
     this.routed = routed;
     exchange = routed.exchange();
     isSafe = SAFE_METHODS.contains(exchange.getMethod());
-    intent = new PurgeIntent(routed.path(), routed.getResponseTimeout(services.getConfig()));
+    intent =
+        new PurgeIntent(
+            routed.path(),
+            routed.getResponseTimeout(services.getConfig()),
+            isSafe ? List.of() : routed.listDeclaredTags());
   }
 
   /**
@@ -241,7 +245,8 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
       // The application may have acted on a part of the request. Any client can cause this, so it
       // gets one purge only.
       services.executeOnMesh(
-          nowNanos -> services.pages().completeIntent(intent, List.of(), _ -> {}, nowNanos));
+          nowNanos ->
+              services.pages().completeIntent(intent, intent.listTagKeys(), _ -> {}, nowNanos));
     } else if (response == null || response.purge == null) {
       services.executeOnMesh(nowNanos -> services.pages().cancelIntent(intent, nowNanos));
     }

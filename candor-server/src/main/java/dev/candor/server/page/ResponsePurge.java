@@ -8,6 +8,7 @@ import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PurgeIntent;
 import dev.candor.core.page.PurgeKeys;
 import dev.candor.core.read.ReadResult;
+import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
@@ -18,12 +19,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The purges that follow a successful unsafe request (RFC 9111, 4.4). An edge has no disk, so the
@@ -31,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResponsePurge {
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResponsePurge.class);
+  private static final Set<RouteConfig> LOGGED_ROUTES = ConcurrentHashMap.newKeySet();
   private static final long POLL_MILLIS = 2;
 
   /**
@@ -64,7 +72,9 @@ final class ResponsePurge {
         addLocation(routed.path(), location.replace('\\', '/'));
       }
     }
-    Tags.listInvalidations(response).forEach(tag -> keys.add(PurgeKeys.forTag(tag)));
+    List<String> tags = Tags.listInvalidations(response);
+    tags.forEach(tag -> keys.add(PurgeKeys.forTag(tag)));
+    logUndeclaredTag(routed, tags);
     keys.remove(intent.getKey());
     tagError = Tags.findInvalidationError(response);
     if (tagError != null) {
@@ -74,15 +84,25 @@ final class ResponsePurge {
   }
 
   /**
-   * Calls back with null once the path's shard has {@code intent}, and otherwise with a 503. The
-   * callback runs on any thread.
+   * Calls back with null once the shards of its path and tags have {@code intent}, and otherwise
+   * with a 503. The callback runs on any thread.
    */
   static void registerIntent(
       PageServices services, PurgeIntent intent, Consumer<@Nullable Problem> callback) {
-    int shard = services.topology().getShard(intent.getKey());
+    List<Integer> shards =
+        Stream.concat(Stream.of(intent.getKey()), intent.listTagKeys().stream())
+            .map(services.topology()::getShard)
+            .distinct()
+            .toList();
+    List<Integer> unleasedShards =
+        shards.stream().filter(shard -> !services.hasLease(shard)).toList();
     Consumer<ReadResult.@Nullable Cause> causeListener =
-        cause -> callback.accept(cause == null ? null : describeRefusal(cause, shard));
-    if (services.hasLease(shard)) {
+        cause ->
+            callback.accept(
+                cause == null
+                    ? null
+                    : describeRefusal(cause, unleasedShards.isEmpty() ? shards : unleasedShards));
+    if (unleasedShards.isEmpty()) {
       services.executeOnMesh(
           nowNanos -> services.pages().registerIntent(intent, causeListener, nowNanos));
     } else {
@@ -118,6 +138,18 @@ final class ResponsePurge {
               .getEventLoop()
               .schedule(
                   () -> awaitResult(onDurable, onFailure), POLL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private static void logUndeclaredTag(RoutedRequest routed, List<String> tags) {
+    List<String> declaredTags = routed.listDeclaredTags();
+    for (String tag : tags) {
+      if (!declaredTags.contains(tag) && LOGGED_ROUTES.add(routed.route())) {
+        LOGGER.warn(
+            "A response on the route {} purges the tag '{}', which its purged_tags lack; if such a response is lost, that tag's pages stay until they expire",
+            routed.route().path(),
+            tag);
+      }
     }
   }
 
@@ -166,11 +198,13 @@ final class ResponsePurge {
     return services.state().getStream(version.shard()).getReceivedTick() >= version.tick();
   }
 
-  private static Problem describeRefusal(ReadResult.Cause cause, int shard) {
+  private static Problem describeRefusal(ReadResult.Cause cause, List<Integer> shards) {
     String reason =
         cause == ReadResult.Cause.OVERLOADED
             ? "this edge's unconfirmed purges are at their limit"
-            : "shard " + shard + " cannot take the purge of this path";
+            : "shard "
+                + shards.stream().map(String::valueOf).collect(Collectors.joining(" or "))
+                + " cannot take the purge of this path or of its purged_tags";
     return Problem.createRefusal(
         Meters.formatLabel(cause), reason + ", so the request was not forwarded");
   }

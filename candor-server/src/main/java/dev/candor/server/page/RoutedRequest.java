@@ -2,10 +2,12 @@ package dev.candor.server.page;
 
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.RouteConfig;
+import dev.candor.server.config.TagTemplates;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.upstream.UpstreamServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,15 @@ record RoutedRequest(
 
   boolean isAuthorized() {
     return principal != null || exchange.getHeaders().contains(HttpHeaderNames.AUTHORIZATION);
+  }
+
+  /** Returns the route's {@code purged_tags} for this path. */
+  List<String> listDeclaredTags() {
+    return route.purgedTags().stream()
+        .flatMap(template -> TagTemplates.expandVariables(template, route.path(), path))
+        .filter(tag -> tag.length() <= Tags.MAX_LENGTH)
+        .distinct()
+        .toList();
   }
 
   Duration getResponseTimeout(PagesConfig config) {

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.Objects;
@@ -99,6 +100,9 @@ final class UpstreamConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent && call == null) {
       var _ = context.close();
+    } else if (event instanceof SslCloseCompletionEvent closure && !closure.isSuccess()) {
+      // Without close_notify, the end of a TLS connection ends no body (RFC 9112, 9.8).
+      exceptionCaught(context, closure.cause());
     }
   }
 

@@ -47,7 +47,8 @@ public final class UpstreamServer {
         config,
         maxConnections,
         HostAddresses.getShared(Ports.getAddress(url).host()),
-        System::nanoTime);
+        System::nanoTime,
+        SslContextBuilder.forClient());
   }
 
   UpstreamServer(
@@ -55,13 +56,14 @@ public final class UpstreamServer {
       PagesConfig config,
       int maxConnections,
       HostAddresses hostAddresses,
-      LongSupplier nanoClock) {
+      LongSupplier nanoClock,
+      SslContextBuilder tlsBuilder) {
     this.url = url;
     this.hostAddresses = hostAddresses;
     this.nanoClock = nanoClock;
     this.config = config;
     pathPrefix = url.getRawPath().replaceFirst("/$", "");
-    tls = url.getScheme().equals("https") ? createTlsContext() : null;
+    tls = url.getScheme().equals("https") ? createTlsContext(tlsBuilder) : null;
     address = Ports.getAddress(url);
     // A waiting request keeps its client's connection, and a quarter of those must stay for hits.
     int waitingCount = Math.max(maxConnections / 4, maxConnections / 4 * 3 - config.maxRequests());
@@ -121,9 +123,9 @@ public final class UpstreamServer {
     return new ConnectionPool(loop, bootstrap, address, hostAddresses, balancer, nanoClock);
   }
 
-  private static SslContext createTlsContext() {
+  private static SslContext createTlsContext(SslContextBuilder builder) {
     try {
-      return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").build();
+      return builder.endpointIdentificationAlgorithm("HTTPS").build();
     } catch (SSLException e) {
       throw new UncheckedIOException(e);
     }

@@ -119,7 +119,8 @@ class RouteTableTest {
         null,
         false,
         false,
-        RouteConfig.Consistency.STRICT);
+        RouteConfig.Consistency.STRICT,
+        List.of());
   }
 
   private static String generatePath(

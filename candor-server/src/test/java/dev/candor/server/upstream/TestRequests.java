@@ -29,7 +29,9 @@ final class TestRequests {
           public void onResponse(HttpResponse head, ResponseBody body) {
             body.startBuffering(
                 () -> {
-                  if (body.isComplete()) {
+                  if (body.getFailure() != null) {
+                    onFailure(body.getFailure());
+                  } else if (body.isComplete()) {
                     outcome.complete(head.status().codeAsText().toString());
                   }
                 });

@@ -8,6 +8,7 @@ import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -50,7 +51,8 @@ class UpstreamAddressTest {
             ConfigLoader.parse("{}").pages(),
             64,
             new HostAddresses("app.test", this::resolveAll, nowNanos::get),
-            nowNanos::get);
+            nowNanos::get,
+            SslContextBuilder.forClient());
   }
 
   @AfterEach

@@ -9,6 +9,7 @@ import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -42,7 +43,8 @@ class UpstreamRetryTest {
               new PagesConfig(size, size, timeout, timeout, timeout, timeout, 16),
               64,
               new HostAddresses("shop_web_1", _ -> addresses, System::nanoTime),
-              System::nanoTime);
+              System::nanoTime,
+              SslContextBuilder.forClient());
       // Calls that start in one task each open a connection.
       List<CompletableFuture<String>> outcomes =
           loops

@@ -1,0 +1,15 @@
+# Behind the shipped HAProxy file, a truncated page looked complete
+
+Found by a model that tested the reverse proxy and wrote none of it.
+
+**Symptom.** An HTTP/2 client got half of a page as a complete 200, and a 304 then confirmed that copy.
+
+**Cause.** HAProxy 2.6.12 ends an HTTP/2 stream normally when its HTTP/1.1 server closes within a chunked body. The edge truncated correctly.
+
+**What failed.** A fix in the edge would also protect copies of the file. But with a mock server, HAProxy also ended the stream normally after an invalid chunk size, with and without a pause before the close, and after a chunk that lacked its data (2 runs each). Over HTTP/1.1, curl reported each.
+
+**Fix.** The file offers only HTTP/1.1. It says so explicitly, so that it does not depend on a version's default.
+
+**Test.** `LoadBalancerIT.assertTruncationIsVisible`, for both files.
+
+**Cost.** A browser opens at most six connections to the site, and each watch takes one, as behind the nginx file.
