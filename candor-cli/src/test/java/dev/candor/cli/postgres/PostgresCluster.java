@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.checker.Promise;
+import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.client.CandorClient;
@@ -120,6 +121,35 @@ record PostgresCluster(LocalCluster nodes) implements AutoCloseable {
   void assertRefusedAfterLease(String key) throws InterruptedException {
     Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
     assertThat(readKey(key).statusCode()).isEqualTo(503);
+  }
+
+  /** Waits until the leader of shard 0 reports a loss of its database, and returns that leader. */
+  ClusterManifest.Node awaitLoss(String refusedKey) {
+    ClusterManifest.Node leader =
+        await("the state rolled_back")
+            .atMost(TIMEOUT)
+            .ignoreExceptions() // An origin may be starting.
+            .until(
+                () ->
+                    nodes.getOrigins().stream()
+                        .filter(
+                            origin ->
+                                nodes.getAdmin(origin, "/status").body().contains("accept-loss"))
+                        .findFirst(),
+                Optional::isPresent)
+            .orElseThrow();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> nodes.get(leader, refusedKey).body().contains("rolled_back"));
+    return leader;
+  }
+
+  /** Asserts that {@code refusedKey} is refused for a loss of the database, and accepts that. */
+  void acceptLoss(String refusedKey) throws InterruptedException {
+    ClusterManifest.Node leader = awaitLoss(refusedKey);
+    assertRefusedAfterLease(refusedKey);
+    Candor.Result result = Candor.run("store", "accept-loss", "--url", leader.adminUrl());
+    assertThat(result.exitCode()).as(result.toString()).isZero();
   }
 
   /** Sums {@code candor_postgres_NAME_total} over the running replicas of shard 0. */

@@ -141,7 +141,8 @@ class PostgresRecoveryIT {
    */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void failoverOrRestoreToAnOlderCopyCausesASnapshot(boolean isPromoted) throws Exception {
+  void failoverOrRestoreToAnOlderCopyIsRefusedUntilTheLossIsAccepted(boolean isPromoted)
+      throws Exception {
     server.killServer();
     server.createBackup();
     server.startServer();
@@ -159,6 +160,7 @@ class PostgresRecoveryIT {
       writeValue("diverged");
       database.execute("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 4000000))");
     }
+    cluster.acceptLoss(KEY);
     assertValue("diverged");
     cluster.assertFresh("/items/1000", null);
     assertThat(readOriginLogs())
@@ -167,7 +169,7 @@ class PostgresRecoveryIT {
   }
 
   @Test
-  void restoreWhoseWalEndsBeforeTheStoredTransactionCausesASnapshot() throws Exception {
+  void restoreWhoseWalEndsBeforeTheStoredChangeIsRefusedUntilTheLossIsAccepted() throws Exception {
     server.killServer();
     server.createBackup();
     server.startServer();
@@ -178,6 +180,7 @@ class PostgresRecoveryIT {
     server.killServer();
     server.restoreBackup();
     server.startServer();
+    cluster.acceptLoss(KEY);
     assertValue("initial");
   }
 

@@ -5,6 +5,7 @@ import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.Responses;
 import dev.candor.server.metrics.Meters;
+import dev.candor.server.postgres.PostgresSource;
 import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
@@ -96,7 +97,29 @@ public final class StoreAdmin implements AutoCloseable {
     }
   }
 
+  /** The store has lost nothing, so its versions keep rising without a survey or an incarnation. */
+  private FullHttpResponse acceptDatabaseLoss(PostgresSource source) {
+    if (!source
+        .acceptLoss()
+        .completeOnTimeout(false, ACCEPTANCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .join()) {
+      String detail =
+          "shard %d has not stored the acceptance; if its status names accept-loss again, run that command"
+              .formatted(localShard.getShard());
+      return new Problem(HttpResponseStatus.GATEWAY_TIMEOUT, "outcome_unknown", detail)
+          .toResponse();
+    }
+    LOGGER.warn(
+        "An operator accepted the loss of commits in the database of shard {}",
+        localShard.getShard());
+    return Responses.createJson(HttpResponseStatus.OK, Map.of("shard", localShard.getShard()));
+  }
+
   private FullHttpResponse tryAcceptLoss() {
+    PostgresSource source = localShard.getSource();
+    if (source != null && source.hasLoss() && !localShard.hasLostWrites()) {
+      return acceptDatabaseLoss(source);
+    }
     String outdated = localShard.findOutdatedReplicas();
     if (outdated != null) {
       return new Problem(HttpResponseStatus.CONFLICT, "replica_conflict", outdated).toResponse();

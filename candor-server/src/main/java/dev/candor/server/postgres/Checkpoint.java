@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param mappingFingerprint see {@link TableMapping#computeFingerprint}; 0 if unknown, likewise
  * @param tables by key pattern, the tables whose stored rows are those after {@code transaction}
  * @param transaction the last stored transaction; null if the store matches no point in the WAL
+ * @param served stored only in {@link #encodePosition}, as a suffix that 0.10.0 ignores and omits
  */
 record Checkpoint(
     Source source,
@@ -35,7 +36,8 @@ record Checkpoint(
     long mappingFingerprint,
     Map<String, TableSignature> tables,
     Members members,
-    WalMessage.@Nullable Begin transaction) {
+    WalMessage.@Nullable Begin transaction,
+    ServedPosition served) {
   static final int FORMAT_VERSION = 6;
 
   /** What identifies a stream. After any change, the WAL does not continue the store. */
@@ -46,14 +48,56 @@ record Checkpoint(
     }
   }
 
+  Checkpoint(
+      Source source,
+      List<String> keyPatterns,
+      @Nullable List<String> markerPatterns,
+      long mappingFingerprint,
+      Map<String, TableSignature> tables,
+      Members members,
+      WalMessage.@Nullable Begin transaction) {
+    this(
+        source,
+        keyPatterns,
+        markerPatterns,
+        mappingFingerprint,
+        tables,
+        members,
+        transaction,
+        ServedPosition.estimateFrom(transaction));
+  }
+
   /** Returns null if the store has none. Requires that {@link CheckpointMigration} is not due. */
   static @Nullable Checkpoint load(StoreView view) {
     byte[] position = view.get(StoreKeys.forSourcePosition());
     if (position == null) {
       return null;
     }
-    Checkpoint stored = decode(Objects.requireNonNull(view.get(StoreKeys.forSourceState())));
-    return stored.withState(stored.tables, readTransaction(new WireReader(position)));
+    return decode(Objects.requireNonNull(view.get(StoreKeys.forSourceState())))
+        .withPosition(position);
+  }
+
+  /** {@code encoded} is from {@link #encodePosition}. */
+  Checkpoint withPosition(byte[] encoded) {
+    WireReader reader = new WireReader(encoded);
+    WalMessage.Begin newTransaction = readTransaction(reader);
+    return withState(tables, newTransaction)
+        .withServed(
+            reader.getRemainingBytes() > 0
+                ? ServedPosition.decode(reader)
+                : ServedPosition.estimateFrom(newTransaction));
+  }
+
+  Checkpoint withServed(ServedPosition newServed) {
+    return new Checkpoint(
+        source,
+        keyPatterns,
+        markerPatterns,
+        mappingFingerprint,
+        tables,
+        members,
+        transaction,
+        newServed);
   }
 
   static Checkpoint decode(byte[] encoded) {
@@ -85,7 +129,8 @@ record Checkpoint(
         mappingFingerprint,
         newTables,
         members,
-        newTransaction);
+        newTransaction,
+        served);
   }
 
   Checkpoint withoutTables(Set<String> patterns) {
@@ -97,12 +142,26 @@ record Checkpoint(
   Checkpoint withMapping(
       List<String> newPatterns, List<String> newMarkerPatterns, long newFingerprint) {
     return new Checkpoint(
-        source, newPatterns, newMarkerPatterns, newFingerprint, tables, members, transaction);
+        source,
+        newPatterns,
+        newMarkerPatterns,
+        newFingerprint,
+        tables,
+        members,
+        transaction,
+        served);
   }
 
   Checkpoint withMembers(Members newMembers) {
     return new Checkpoint(
-        source, keyPatterns, markerPatterns, mappingFingerprint, tables, newMembers, transaction);
+        source,
+        keyPatterns,
+        markerPatterns,
+        mappingFingerprint,
+        tables,
+        newMembers,
+        transaction,
+        served);
   }
 
   byte[] encode() {
@@ -144,16 +203,20 @@ record Checkpoint(
     return writer.toByteArray();
   }
 
-  /** Encodes only {@code transaction}. The size of the other fields grows with the tables. */
+  /**
+   * Encodes {@code transaction} and {@code served}. The size of the other fields grows with the
+   * tables.
+   */
   byte[] encodePosition() {
     WireWriter writer = new WireWriter();
     writeTransaction(writer);
+    served.encode(writer);
     return writer.toByteArray();
   }
 
-  /** Compares all fields but {@code transaction}, in constant time if they are the same objects. */
+  /** Compares all fields but the position, in constant time if they are the same objects. */
   boolean hasStateOf(Checkpoint other) {
-    return withState(tables, other.transaction).equals(other);
+    return withState(tables, other.transaction).withServed(other.served).equals(other);
   }
 
   private void writeTransaction(WireWriter writer) {

@@ -50,8 +50,7 @@ public final class CheckpointMigration {
     if (state == null) {
       return decodeAnyVersion(position);
     }
-    Checkpoint stored = decodeAnyVersion(state);
-    return stored.withState(stored.tables(), Checkpoint.readTransaction(new WireReader(position)));
+    return decodeAnyVersion(state).withPosition(position);
   }
 
   private static Checkpoint decodeAnyVersion(byte[] encoded) {

@@ -204,7 +204,25 @@ public final class PostgresSource implements AutoCloseable {
         || (loop != null && Stamps.isFresh(loop.getAuthority().getStampNanos(nowNanos), nowNanos));
   }
 
+  /** Returns whether this leader refuses its shard because the database lacks served commits. */
+  public boolean hasLoss() {
+    return status.findLoss() != null;
+  }
+
+  /**
+   * Lets a snapshot revert the served rows. The result is true once that permission is durable, and
+   * false if no session waits for it any longer.
+   */
+  public CompletableFuture<Boolean> acceptLoss() {
+    DatabaseLoss loss = status.findLoss();
+    return loss == null ? CompletableFuture.completedFuture(false) : loss.acceptLoss();
+  }
+
   public Problem describeUnavailability() {
+    DatabaseLoss loss = status.findLoss();
+    if (loss != null) {
+      return Problem.createRefusal("rolled_back", loss.getDescription());
+    }
     return Problem.createRefusal(
         "postgres_unavailable",
         "shard " + node.origin().shard() + " is behind " + status.describeActivity());

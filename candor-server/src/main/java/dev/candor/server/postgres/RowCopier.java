@@ -32,7 +32,7 @@ import org.postgresql.copy.CopyOut;
  * Makes stored keys equal to a table, in parts that no reader may see yet. It writes only the rows
  * that differ. Its memory is one bit per stored key.
  */
-final class RowCopier extends PartWriter {
+class RowCopier extends PartWriter {
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
 
   /**
@@ -89,6 +89,7 @@ final class RowCopier extends PartWriter {
             new CopyReader(
                 startCopy(connection, table, table.listColumnNames(), order),
                 () -> {
+                  connection.execute(SearchPath.SET_CATALOG_PATH);
                   requireExpectedRelations(connection, table);
                   lockRelease.onEnd();
                 })) {
@@ -157,9 +158,11 @@ final class RowCopier extends PartWriter {
         });
   }
 
+  /** Leaves {@code connection} with {@link SearchPath#SET_LOGIN_PATH}. */
   static CopyOut startCopy(
       SqlConnection connection, TableSchema table, List<String> columns, String order)
       throws SQLException {
+    connection.execute(SearchPath.SET_LOGIN_PATH);
     connection.setTimeout(READ_TIMEOUT);
     return connection
         .getDriverApi()
@@ -178,7 +181,10 @@ final class RowCopier extends PartWriter {
    * excludes a later rewrite, and unlike LOCK TABLE it needs only column privileges.
    */
   private static void lockTable(SqlConnection connection, TableSchema table) throws SQLException {
-    connection.execute("SELECT FROM " + formatSource(table) + " LIMIT 0");
+    connection.execute(
+        "%s; SELECT FROM %s LIMIT 0; %s"
+            .formatted(
+                SearchPath.SET_LOGIN_PATH, formatSource(table), SearchPath.SET_CATALOG_PATH));
     // relfilenode is read at the snapshot, and pg_relation_filenode from the current catalog.
     if (connection.queryBoolean(
         "SELECT relfilenode <> pg_relation_filenode(oid) FROM pg_class WHERE oid = ANY (?::oid[])",

@@ -15,10 +15,12 @@ import dev.candor.server.postgres.sql.Database;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.sql.TransactionHeartbeat;
+import dev.candor.server.postgres.sql.XidSnapshot;
 import dev.candor.server.postgres.wal.ReplicatedCommits;
 import dev.candor.server.postgres.wal.WalReader;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,8 @@ final class SourceSession {
    */
   private static final Set<String> UNUSABLE_SLOT_STATES =
       Set.of("42704", "55000", "58P01", "22P05");
+
+  private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final SourceContext context;
   private final ShardWriter writer;
@@ -88,18 +92,30 @@ final class SourceSession {
         Checkpoint start;
         long startLsn;
         if (reason == null) {
-          start = Objects.requireNonNull(stored);
+          // Nothing is stored before the stream has proven that this server has those commits.
+          start =
+              Objects.requireNonNull(stored)
+                  .withServed(stored.served().withServerStartTime(primary.startTime()));
           startLsn = Objects.requireNonNull(start.transaction()).commitLsn();
         } else {
-          context.status().recordSnapshot(reason);
           List<TableSchema> tables = publishTables(publication);
           var watchdog = new SnapshotWatchdog(context, control, primary, this::abortSession);
           try {
+            if (stored != null) {
+              new LossCheck(context, writer, stored, primary, control, replication)
+                  .awaitPermission(slot, tables, () -> addConnection(database.openConnection()));
+            }
+            context.status().recordSnapshot(reason);
             ReplicationSlotInfo created = slot.recreateSlot(replication);
+            startLsn = created.getConsistentPoint().asLong();
             start =
                 takeSnapshot(
-                    replication, Objects.requireNonNull(created.getSnapshotName()), tables, source);
-            startLsn = created.getConsistentPoint().asLong();
+                    control,
+                    replication,
+                    Objects.requireNonNull(created.getSnapshotName()),
+                    tables,
+                    source,
+                    new ServedPosition(startLsn - 1, primary.startTime()));
           } finally {
             watchdog.stopThread();
           }
@@ -222,16 +238,16 @@ final class SourceSession {
         "SELECT pg_current_wal_lsn() - '0/0' <= ?", stored.transaction().commitLsn())) {
       return "the database was restored: its WAL ends before the stored transaction";
     }
-    return context.listKeyPatterns().containsAll(stored.keyPatterns())
-        ? null
-        : "a key is no longer mapped";
+    return null;
   }
 
   private Checkpoint takeSnapshot(
+      SqlConnection control,
       SqlConnection replication,
       String snapshotName,
       List<TableSchema> tables,
-      Checkpoint.Source source)
+      Checkpoint.Source source,
+      ServedPosition served)
       throws SQLException, InterruptedException {
     Members members = Members.NONE;
     if (stored != null && stored.source().systemId().equals(source.systemId())) {
@@ -256,6 +272,7 @@ final class SourceSession {
               + "'");
       // Any command ends the exporting transaction, which would otherwise time out.
       replication.execute("IDENTIFY_SYSTEM");
+      awaitCommits(XidSnapshot.queryCurrent(connection), control);
       Map<String, TableSignature> signatures =
           new SnapshotCopier(context, writer)
               .copyTables(
@@ -268,7 +285,8 @@ final class SourceSession {
                       fingerprint,
                       Map.of(),
                       members,
-                      null));
+                      null,
+                      served));
       Checkpoint checkpoint =
           new Checkpoint(
               source,
@@ -277,11 +295,24 @@ final class SourceSession {
               fingerprint,
               signatures,
               members,
-              null);
+              null,
+              served);
       writer.writeChanges(List.of(), List.of(), checkpoint);
       writer.awaitSealed();
       snapshotListener.run();
       return checkpoint;
+    }
+  }
+
+  /**
+   * Before 15.20, 16.16, 17.12 and 18.7, a slot's snapshot shows a transaction from its commit
+   * record on. If it reads that one's rows before the commit status is set, it marks them as
+   * aborted in the table itself.
+   */
+  private static void awaitCommits(XidSnapshot exported, SqlConnection control)
+      throws SQLException, InterruptedException {
+    while (!XidSnapshot.queryCurrent(control).covers(exported)) {
+      Thread.sleep(COMMIT_POLL_INTERVAL);
     }
   }
 
@@ -295,6 +326,13 @@ final class SourceSession {
             new WalReader(
                 stream, control, control.getRowEncoding(), context.node().origin().dataDir());
         var follower = new WalFollower(context, writer, reader, control, fences)) {
+      if (!context.listKeyPatterns().containsAll(start.keyPatterns())) {
+        // The stream proves to the snapshot's LossCheck that a restarted server was not restored.
+        follower.skipStoredTransaction(Objects.requireNonNull(start.transaction()));
+        writer.writeChanges(List.of(), List.of(), start);
+        writer.awaitSealed();
+        throw new SourceException.SnapshotRequired("a key is no longer mapped");
+      }
       follower.followStream(
           start.withMapping(
               context.listKeyPatterns(),

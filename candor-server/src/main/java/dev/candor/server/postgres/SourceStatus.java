@@ -49,6 +49,7 @@ final class SourceStatus {
   private final Counter dataErrors;
   private final Map<DataError, Long> loggedNanosByError = new EnumMap<>(DataError.class);
   private final NavigableMap<String, String> problemsByKeyPattern = new ConcurrentSkipListMap<>();
+  private volatile @Nullable DatabaseLoss loss;
   private State state = State.STANDBY;
   private String activity = "";
   private @Nullable String missingStandby;
@@ -95,6 +96,18 @@ final class SourceStatus {
       activity = newActivity;
     }
     (newState == State.FAILED ? LOGGER.atError() : LOGGER.atInfo()).log(describeActivity());
+  }
+
+  /** Records the loss for whose acceptance the session waits, or with null that there is none. */
+  void setLoss(@Nullable DatabaseLoss newLoss) {
+    loss = newLoss;
+    if (newLoss != null) {
+      setState(State.FAILED, newLoss.getDescription());
+    }
+  }
+
+  @Nullable DatabaseLoss findLoss() {
+    return loss;
   }
 
   void setStreaming() {

@@ -137,7 +137,7 @@ final class TableCopy {
               opened.getRowEncoding());
       backlog = changes;
       opened.beginSnapshot();
-      changes.setSnapshot(XidSnapshot.parse(opened.queryText("SELECT pg_current_snapshot()")));
+      changes.setSnapshot(XidSnapshot.queryCurrent(opened));
       var writer =
           new ShardWriter(context.leader(), () -> isCancelled || context.authority().isRevoked());
       RowCopier copier = new RowCopier(context, writer);

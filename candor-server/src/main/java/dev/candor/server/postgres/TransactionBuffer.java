@@ -280,7 +280,9 @@ final class TransactionBuffer implements ChangeSink {
     Checkpoint checkpoint =
         previous
             .withState(servedTables, hasContent ? begin : previous.transaction())
-            .withMembers(members);
+            .withMembers(members)
+            .withServed(
+                isEmpty() ? previous.served() : previous.served().withChangeLsn(begin.commitLsn()));
     List<Change> all = takeChanges();
     all.addAll(finalChanges);
     writer.writeTransaction(all, dependencies.versions(), checkpoint, instant);

@@ -265,8 +265,8 @@ final class WalFollower implements AutoCloseable {
                 || logical.prefix().equals(DdlMessage.PREFIX)));
   }
 
-  private void skipStoredTransaction(WalMessage.Begin stored)
-      throws SQLException, InterruptedException {
+  /** Throws unless the stream begins with {@code stored}, which proves that the server has it. */
+  void skipStoredTransaction(WalMessage.Begin stored) throws SQLException, InterruptedException {
     if (!readBegin().equals(stored)) {
       throw new SourceException.SnapshotRequired(
           "the slot does not continue from the stored transaction at "

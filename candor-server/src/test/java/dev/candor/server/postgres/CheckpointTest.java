@@ -156,6 +156,31 @@ class CheckpointTest {
   }
 
   @Test
+  void positionKeepsTheServedPositionOrEstimatesIt() {
+    var transaction = new WalMessage.Begin(900, 2, 3);
+    var checkpoint =
+        new Checkpoint(
+            new Checkpoint.Source("system", 3, 16_400),
+            List.of(),
+            List.of(),
+            77,
+            Map.of(),
+            Members.NONE,
+            transaction,
+            new ServedPosition(500, "1.5"));
+    WireWriter formerPosition = new WireWriter();
+    formerPosition.writeBoolean(true);
+    formerPosition.writeLong(transaction.commitLsn());
+    formerPosition.writeLong(transaction.commitMicros());
+    formerPosition.writeInt(transaction.xid());
+
+    assertThat(migrateCheckpoint(checkpoint.encodePosition(), checkpoint.encode()))
+        .isEqualTo(checkpoint);
+    assertThat(migrateCheckpoint(formerPosition.toByteArray(), checkpoint.encode()).served())
+        .isEqualTo(new ServedPosition(900, ""));
+  }
+
+  @Test
   void format2KeepsItsTemplatesAndStandbysAndNeedsASnapshot() {
     WireWriter writer = new WireWriter();
     writer.writeByte(2);

@@ -98,6 +98,14 @@ public final class ReplicationSlot {
     }
   }
 
+  /** Returns whether the slot exists, even invalidated, and was confirmed up to {@code lsn}. */
+  public boolean hasConfirmed(long lsn) throws SQLException {
+    return connection.queryBoolean(
+        "SELECT confirmed_flush_lsn - '0/0' >= ? FROM pg_replication_slots WHERE slot_name = ?",
+        lsn,
+        name);
+  }
+
   public String getName() {
     return name;
   }

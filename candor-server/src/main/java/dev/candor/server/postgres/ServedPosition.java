@@ -1,0 +1,40 @@
+package dev.candor.server.postgres;
+
+import dev.candor.core.wire.WireReader;
+import dev.candor.core.wire.WireWriter;
+import dev.candor.server.postgres.wal.WalMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server must have so that a snapshot of it reverts no served row. Unlike {@link
+ * Checkpoint#transaction}, it does not advance with the fences, whose loss is harmless.
+ *
+ * @param changeLsn the stored rows contain no commit that starts above this LSN; 0 if any server
+ *     will do
+ * @param serverStartTime that of a server process that has those commits, or empty
+ */
+record ServedPosition(long changeLsn, String serverStartTime) {
+  static final ServedPosition NONE = new ServedPosition(0, "");
+
+  /** Returns the position of a checkpoint that was stored without one. */
+  static ServedPosition estimateFrom(WalMessage.@Nullable Begin transaction) {
+    return transaction == null ? NONE : new ServedPosition(transaction.commitLsn(), "");
+  }
+
+  static ServedPosition decode(WireReader reader) {
+    return new ServedPosition(reader.readLong(), reader.readString());
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeLong(changeLsn);
+    writer.writeString(serverStartTime);
+  }
+
+  ServedPosition withChangeLsn(long newChangeLsn) {
+    return new ServedPosition(newChangeLsn, serverStartTime);
+  }
+
+  ServedPosition withServerStartTime(String newStartTime) {
+    return new ServedPosition(changeLsn, newStartTime);
+  }
+}
