@@ -181,7 +181,7 @@ final class PostgresServer implements AutoCloseable {
                         .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                         .start();
               }
-              new TestDatabase(this, "postgres").execute("SELECT 1");
+              new TestDatabase(this, "postgres").execute("SHOW port");
               return true;
             });
   }

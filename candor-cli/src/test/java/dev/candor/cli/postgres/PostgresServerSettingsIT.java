@@ -95,6 +95,29 @@ class PostgresServerSettingsIT {
   }
 
   @Test
+  void settingOfTheOriginsRoleDoesNotHideAsynchronousCommits() throws Exception {
+    try (var server = new PostgresServer("synchronous_commit = off")) {
+      Path config = prepareDatabase(directory, server);
+      TestDatabase database = new TestDatabase(server, "shard0");
+      database.execute(
+          """
+          CREATE ROLE candor LOGIN REPLICATION; ALTER TABLE items OWNER TO candor;
+          GRANT CREATE ON DATABASE shard0 TO candor; ALTER ROLE candor IN DATABASE shard0 SET synchronous_commit = on
+          """);
+      Files.writeString(config, Files.readString(config).replace("user=postgres", "user=candor"));
+      assertCheckFails(config, "synchronous_commit");
+      database.execute("ALTER ROLE candor SUPERUSER");
+      assertCheckFails(config, "synchronous_commit");
+
+      database.execute("ALTER DATABASE shard0 SET synchronous_commit = on");
+      try (var cluster = startCluster(config, List.of())) {
+        database.execute("ALTER DATABASE shard0 RESET synchronous_commit");
+        awaitProblem(cluster, "synchronous_commit is off");
+      }
+    }
+  }
+
+  @Test
   void asynchronousCommitIsAllowedForARoleThatHasItOnlyInOtherDatabases() throws Exception {
     try (var server = new PostgresServer()) {
       Path config = prepareDatabase(directory, server);

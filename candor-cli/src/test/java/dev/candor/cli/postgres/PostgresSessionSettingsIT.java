@@ -13,7 +13,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The server's defaults for settings that change the text of a value. */
+/** The defaults of a server, database or role that could change what the origin's SQL means. */
 class PostgresSessionSettingsIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -57,6 +57,76 @@ class PostgresSessionSettingsIT {
         cluster.awaitBody("/items/E3.00", "{\"id\":\"E3.00\",\"value\":null}");
         cluster.assertFresh("/items/$3.00", null);
       }
+    }
+  }
+
+  @Test
+  void unqualifiedTableFollowsTheSearchPathOfNewSessions() throws Exception {
+    try (var server = new PostgresServer()) {
+      TestDatabase database = server.createDatabase("shard0");
+      for (String schema : List.of("public", "green", "\"Blue, \"\"2\"", "red")) {
+        database.execute(
+            "CREATE SCHEMA IF NOT EXISTS %1$s; CREATE TABLE %1$s.items (id int PRIMARY KEY, value text); INSERT INTO %1$s.items VALUES (1)"
+                .formatted(schema));
+      }
+      try (var cluster = startCluster(database)) {
+        List<String> statements =
+            List.of(
+                "ALTER DATABASE shard0 SET search_path = missing, green, public",
+                "ALTER ROLE postgres SET search_path = \"Blue, \"\"2\"",
+                "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots",
+                "ALTER ROLE postgres RESET search_path; ALTER DATABASE shard0 RESET search_path",
+                "ALTER SYSTEM SET search_path = red");
+        for (int index = 0; index < statements.size(); index++) {
+          database.execute(statements.get(index));
+          if (index == statements.size() - 1) {
+            database.execute("SELECT pg_reload_conf()");
+            await().until(() -> database.queryText("SHOW search_path").equals("red"));
+          }
+          database.execute("UPDATE items SET value = '" + index + "'");
+          cluster.assertFresh("/items/1", PostgresCluster.formatItem(1, Integer.toString(index)));
+        }
+      }
+    }
+  }
+
+  /** The operator is one of the extension intarray. The index needs the application's path. */
+  @Test
+  void operatorsAndFunctionsOfTheApplicationDoNotReplaceThoseOfTheCatalog() throws Exception {
+    try (var server = new PostgresServer("search_path = 'public, pg_catalog'")) {
+      TestDatabase database = server.createDatabase("shard0");
+      database.execute(
+          """
+          CREATE FUNCTION is_contained(int[], int[]) RETURNS bool LANGUAGE sql AS 'SELECT false';
+          CREATE OPERATOR <@ (FUNCTION = is_contained, LEFTARG = int[], RIGHTARG = int[]);
+          CREATE FUNCTION public.pg_backend_pid() RETURNS int LANGUAGE sql AS 'SELECT 0';
+          CREATE FUNCTION trim_text(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT btrim($1)';
+          CREATE FUNCTION normalize_text(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.trim_text($1)';
+          CREATE TABLE items (id int PRIMARY KEY, value text);
+          INSERT INTO items VALUES (1, 'first');
+          CREATE INDEX ON items (normalize_text(value));
+          CREATE OR REPLACE FUNCTION normalize_text(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT trim_text($1)'
+          """);
+      try (var cluster = startCluster(database)) {
+        cluster.assertFresh("/items/1", PostgresCluster.formatItem(1, "first"));
+      }
+    }
+  }
+
+  @Test
+  void standbyAnswersUnderTheDefaultIsolationLevelSerializable() throws Exception {
+    try (var primary = new PostgresServer();
+        var standby = primary.createStandby()) {
+      Path config = StandbyFixtures.prepareDatabase(directory, primary);
+      StandbyFixtures.listStandby(config, standby);
+      new TestDatabase(standby, "postgres")
+          .execute("ALTER SYSTEM SET default_transaction_isolation = serializable");
+      standby.killServer();
+      standby.startServer();
+
+      Candor.Result result = Candor.run("postgres", "check", "--config", config);
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
     }
   }
 

@@ -59,7 +59,7 @@ record FenceWriter(
    */
   static void terminateAbandoned(SqlConnection connection, String slotName) throws SQLException {
     connection.queryBoolean(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = current_user AND starts_with(query, ?)",
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = session_user AND starts_with(query, ?)",
         formatComment(slotName));
   }
 

@@ -3,6 +3,7 @@ package dev.candor.server.postgres;
 import dev.candor.core.origin.Truncation;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.Catalog;
 import dev.candor.server.postgres.catalog.CatalogProbe;
 import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.DdlTrigger;
@@ -280,6 +281,17 @@ final class FollowedTable {
     }
   }
 
+  /** Must follow the last message of an application's {@code transaction}. */
+  void endChanges(TransactionBuffer transaction) {
+    try {
+      if (unconfirmed != null) {
+        unconfirmed.requireMessagesThrough(transaction.getXid());
+      }
+    } catch (SourceException.CopyRequired e) {
+      withholdTable(e, transaction);
+    }
+  }
+
   /** Called when the stream has delivered every transaction before {@code startNanos}. */
   void applyFence(long startNanos, TransactionBuffer transaction)
       throws SQLException, InterruptedException {
@@ -456,6 +468,11 @@ final class FollowedTable {
         table.listPartitionsAbove(old.partitions().maxOid()).forEach(ddl::expectMessage);
       }
       added.forEach(ddl::addPartition);
+      if (!added.stream().allMatch(partition -> partition.storage().isCreatedAsPartition())
+          && Catalog.mayHaveRows(connection, added)) {
+        added.forEach(ddl::recordLoaded);
+      }
+      ddl.recordPrevious(previous);
       unconfirmed = ddl;
       setMapper(
           table, context.createSignature(table).withConfirmed(old.confirmed().without(added)));

@@ -123,6 +123,11 @@ final class FollowedTables {
     }
   }
 
+  /** Must follow the last message of a transaction that had {@link #beginChanges}. */
+  void endChanges(TransactionBuffer transaction) {
+    getIndex().pending.forEach(table -> table.endChanges(transaction));
+  }
+
   void applyRowChange(
       WalMessage.Relation relation, WalMessage.RowChange change, TransactionBuffer transaction)
       throws SQLException, InterruptedException {

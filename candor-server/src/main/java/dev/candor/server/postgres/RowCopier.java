@@ -9,6 +9,7 @@ import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.rows.RowMapper;
 import dev.candor.server.postgres.rows.SharedKey;
 import dev.candor.server.postgres.sql.CopyLocks;
+import dev.candor.server.postgres.sql.SearchPath;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.wal.CopyReader;

@@ -203,7 +203,10 @@ final class WalFollower implements AutoCloseable {
     }
     if (!isFromApplication) {
       transaction.setInstant(pendingFences.getProvenInstant());
-    } else if (hasOrigin || (isStreamed && mayHaveOrigin(transaction))) {
+      return completed;
+    }
+    tables.endChanges(transaction);
+    if (hasOrigin || (isStreamed && mayHaveOrigin(transaction))) {
       context.authority().getDatabaseClock().recordUndatedCommit();
     }
     return completed;

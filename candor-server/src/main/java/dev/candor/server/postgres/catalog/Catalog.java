@@ -1,6 +1,7 @@
 package dev.candor.server.postgres.catalog;
 
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.sql.SearchPath;
 import dev.candor.server.postgres.sql.SqlConnection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -12,25 +13,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.Oid;
 
-/** Reads {@link TableSchema}s from the system catalogs. No query locks an application's table. */
+/**
+ * Reads {@link TableSchema}s from the system catalogs, without a lock on an application's table.
+ */
 public final class Catalog {
   /** Stands for an expression among a table's partition columns. */
   static final String EXPRESSION = "";
 
   private static final long FIRST_USER_OID = 16_384;
+  private static final String LOCK_TIMEOUT_STATE = "55P03";
 
-  /**
-   * {@code to_regclass} fails without USAGE on the schema, so it resolves only unqualified names.
-   */
+  /** {@code to_regclass} fails without USAGE on the schema that a name has. */
   private static final String TABLE_OID =
       """
       CASE cardinality(parts) WHEN 2 THEN (
           SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
           WHERE nspname = parts[1]::name AND relname = parts[2]::name)
-        ELSE to_regclass(name)::oid END
-      """;
+        ELSE $RELATION_OID END
+      """
+          .replace("$RELATION_OID", SearchPath.RELATION_OID);
 
-  /** Only CREATE TABLE writes the dependency of a relation's row type. */
+  /**
+   * Only CREATE TABLE writes the dependency of a relation's row type. The last column is {@link
+   * TableSchema.Relation#identityState}.
+   */
   private static final String RELATIONS_QUERY =
       """
       WITH RECURSIVE parameters(name, generated) AS (VALUES (?::text, ?::text)), tree(oid, depth, parent, attach_xmin) AS (
@@ -44,7 +50,11 @@ public final class Catalog {
           WHERE classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i')),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
           AND NOT attisdropped AND attgenerated::text IN ('', generated) ORDER BY attnum),
-        coalesce(names, '{}'), is_generated AND current_setting('server_version_num')::int >= 180000, parent
+        coalesce(names, '{}'), is_generated AND current_setting('server_version_num')::int >= 180000, parent,
+        c.xmin::text, CASE WHEN relkind = 'r' AND current_setting('server_version_num')::int
+            <@ '{[150000,150015),[160000,160011),[170000,170007)}'::int4multirange
+          THEN (c.xmin, ARRAY(SELECT (indexrelid, xmin)::text FROM pg_index
+            WHERE indrelid = c.oid AND (indisprimary OR indisreplident) ORDER BY indexrelid))::text ELSE '' END
       FROM parameters, tree JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
           SELECT array_agg(attname::text ORDER BY attnum), bool_or(attgenerated::text NOT IN ('', generated))
           FROM pg_attribute
@@ -76,7 +86,9 @@ public final class Catalog {
       """
       SELECT coalesce(max((p.oid, p.xmin, r.oid)::text), '')
       FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
-      WHERE pubname = ? AND prrelid = ?::oid AND prqual IS NULL AND prattrs IS NULL
+      WHERE pubname = ? AND prrelid = ?::oid AND NOT EXISTS (
+        SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid IN (SELECT unnest(?::oid[]))
+          AND (prqual IS NOT NULL OR prattrs IS NOT NULL))
       """;
 
   /** Resolves domains and arrays to the underlying type. */
@@ -158,12 +170,13 @@ public final class Catalog {
         connection.queryRows(COLUMNS_QUERY, Catalog::readColumn, oid, generatedKind);
     columns.removeIf(
         column -> !mapping.columns().isEmpty() && !mapping.columns().contains(column.name()));
+    long[] relationOids = relations.stream().mapToLong(TableSchema.Relation::oid).toArray();
     List<String> keyColumns = mapping.key().getVariables();
     List<String> partitionColumns =
         connection.queryRows(
             PARTITION_COLUMNS_QUERY,
             row -> row.getString(1),
-            relations.stream().mapToLong(TableSchema.Relation::oid).toArray(),
+            relationOids,
             keyColumns.toArray(String[]::new));
     String[] uniqueColumns =
         Stream.concat(keyColumns.stream(), partitionColumns.stream()).toArray(String[]::new);
@@ -182,9 +195,31 @@ public final class Catalog {
             ? List.of()
             : connection.queryRows(PRIMARY_KEY_QUERY, row -> row.getString(1), oid),
         connection.queryRows(UNIQUE_QUERY, row -> row.getLong(1), oid, uniqueColumns).getFirst(),
-        connection.queryText(PUBLICATION_QUERY, publication.database().getPublicationName(), oid),
+        connection.queryText(
+            PUBLICATION_QUERY, publication.database().getPublicationName(), oid, relationOids),
         hasTextKey && connection.getRowEncoding().isAmbiguous(),
         DdlTrigger.queryState(connection));
+  }
+
+  /**
+   * Returns whether one of {@code relations} has a block, or is locked so that this is unknown.
+   * {@code connection} has an open transaction.
+   */
+  public static boolean mayHaveRows(SqlConnection connection, List<TableSchema.Relation> relations)
+      throws SQLException {
+    connection.execute("SAVEPOINT size; SET LOCAL lock_timeout = '5ms'");
+    try {
+      return connection.queryBoolean(
+          "SELECT pg_relation_size(oid) IS DISTINCT FROM 0 FROM unnest(?::oid[]) oid",
+          (Object) relations.stream().mapToLong(TableSchema.Relation::oid).toArray());
+    } catch (SQLException e) {
+      if (LOCK_TIMEOUT_STATE.equals(e.getSQLState())) {
+        return true;
+      }
+      throw e;
+    } finally {
+      connection.execute("ROLLBACK TO size");
+    }
   }
 
   private static TableSchema.Relation readRelation(ResultSet row) throws SQLException {
@@ -193,10 +228,16 @@ public final class Catalog {
         row.getString(2),
         row.getString(3),
         new TableSchema.Storage(
-            row.getBoolean(4), row.getLong(5), row.getLong(11), row.getLong(6), row.getBoolean(7)),
+            row.getBoolean(4),
+            row.getLong(5),
+            row.getLong(11),
+            row.getLong(6),
+            row.getBoolean(7),
+            row.getLong(12)),
         List.of((String[]) row.getArray(8).getArray()),
         List.of((String[]) row.getArray(9).getArray()),
-        row.getBoolean(10));
+        row.getBoolean(10),
+        row.getString(13));
   }
 
   private static TableSchema.Column readColumn(ResultSet row) throws SQLException {

@@ -1,5 +1,6 @@
 package dev.candor.server.postgres.catalog;
 
+import dev.candor.server.postgres.sql.SearchPath;
 import dev.candor.server.postgres.sql.XidSnapshot;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -15,11 +16,11 @@ public final class CatalogProbe {
   private static final String QUERY =
       """
       SELECT pg_current_snapshot()::text, ARRAY(
-        SELECT CASE WHEN to_regclass(name) = relations[1] THEN encode(sha256(textsend((
+        SELECT CASE WHEN $RELATION_OID = relations[1] THEN encode(sha256(textsend((
           publication,
-          (SELECT oid FROM pg_publication_rel WHERE prpubid = publication_oid AND prrelid = relations[1]),
           ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = relations[1] AND attnum > 0 ORDER BY attnum),
-          ARRAY(SELECT (SELECT (relpersistence, relreplident, relfilenode,
+          ARRAY(SELECT (SELECT (xmin, relpersistence, relreplident, relfilenode,
+              (SELECT oid FROM pg_publication_rel WHERE prpubid = publication_oid AND prrelid = relation),
               NULLIF(CASE WHEN relhassubclass THEN ARRAY(SELECT (inhrelid, xmin)::text FROM pg_inherits
                 WHERE inhparent = relation ORDER BY inhrelid) END, '{}'),
               ARRAY(SELECT (indexrelid, xmin)::text FROM pg_index
@@ -37,7 +38,8 @@ public final class CatalogProbe {
           LEFT JOIN (SELECT oid, (oid, xmin)::text FROM pg_publication WHERE pubname = ?)
             publications(publication_oid, publication) ON true
         ORDER BY index)
-      """;
+      """
+          .replace("$RELATION_OID", SearchPath.RELATION_OID);
 
   /** A hash is empty if the table's name now belongs to another relation, or to none. */
   public record Result(XidSnapshot snapshot, List<String> hashes) {}

@@ -145,9 +145,20 @@ public record Publication(SqlConnection connection, Database database) {
         + (supportsGeneratedColumns() ? ", publish_generated_columns = stored);" : ");");
   }
 
-  /** An entry that exists already has a row filter or a column list. */
+  /**
+   * Of the existing entries of the table and its partitions, one has a row filter or a column list.
+   */
   private String formatAddition(TableSchema table) throws SQLException {
-    return (hasEntry(table) ? formatRemoval(table.getName()) + " " : "")
+    List<String> removals =
+        connection.queryRows(
+            """
+            SELECT prrelid::regclass::text FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+            WHERE pubname = ? AND prrelid = ANY (?::oid[]) ORDER BY prrelid
+            """,
+            row -> formatRemoval(row.getString(1)) + " ",
+            getName(),
+            table.listRelationOids());
+    return String.join("", removals)
         + "ALTER PUBLICATION "
         + getName()
         + " ADD TABLE ONLY "

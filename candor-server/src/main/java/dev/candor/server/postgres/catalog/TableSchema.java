@@ -79,6 +79,9 @@ public record TableSchema(
    * @param columnNames the columns that the WAL contains, in their order
    * @param identityColumns the columns whose old values the WAL contains
    * @param hasGeneratedIdentity whether one of them is unpublished, on PostgreSQL 18 or later
+   * @param identityState changes with the replica identity, also if that is reverted; empty from
+   *     15.15, 16.11 and 17.7 on. Earlier versions let MERGE delete a row while its table has no
+   *     identity, and send nothing for that
    */
   public record Relation(
       long oid,
@@ -87,7 +90,8 @@ public record TableSchema(
       Storage storage,
       List<String> columnNames,
       List<String> identityColumns,
-      boolean hasGeneratedIdentity) {
+      boolean hasGeneratedIdentity,
+      String identityState) {
     /** Returns whether UPDATE and DELETE still work once the relation is published. */
     boolean isPublishable() {
       return !identityColumns.isEmpty() && !hasGeneratedIdentity;
@@ -104,9 +108,17 @@ public record TableSchema(
               fileNode,
               storage.parentOid,
               storage.attachXmin,
-              storage.isCreatedAsPartition);
+              storage.isCreatedAsPartition,
+              storage.xmin);
       return new Relation(
-          oid, name, kind, replaced, columnNames, identityColumns, hasGeneratedIdentity);
+          oid,
+          name,
+          kind,
+          replaced,
+          columnNames,
+          identityColumns,
+          hasGeneratedIdentity,
+          identityState);
     }
   }
 
@@ -117,13 +129,16 @@ public record TableSchema(
    * @param parentOid 0 for the table itself
    * @param attachXmin the transaction that made it a partition
    * @param isCreatedAsPartition whether the subtransaction {@code attachXmin} also created it
+   * @param xmin the transaction that last changed its row in {@code pg_class}, as an attachment and
+   *     a rewrite do
    */
   public record Storage(
       boolean isLogged,
       long fileNode,
       long parentOid,
       long attachXmin,
-      boolean isCreatedAsPartition) {}
+      boolean isCreatedAsPartition,
+      long xmin) {}
 
   public long getOid() {
     return relations.getFirst().oid();

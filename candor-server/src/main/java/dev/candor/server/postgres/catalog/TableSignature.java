@@ -78,7 +78,7 @@ public record TableSignature(
   /** Returns why stored rows may differ from {@code table}, or null. It ignores new partitions. */
   public @Nullable String findDifference(TableSchema table, TableSignature current) {
     if (shapeHash != current.shapeHash) {
-      return "its columns, key, text format, mapping, publication or event trigger changed";
+      return "its columns, key, replica identity, text format, mapping, publication or event trigger changed";
     } else if (columnsHash != current.columnsHash && fileNode != current.fileNode) {
       return "a served column was rewritten";
     } else if (!partitions.isUnchangedIn(describePartitions(table))) {
@@ -127,6 +127,7 @@ public record TableSignature(
   private static String describeOptionalState(TableSchema table) {
     return (table.hasAmbiguousKeys() ? " ambiguous " : "")
         + table.types().monetaryLocale()
+        + table.relations().getFirst().identityState()
         + (table.needsTrigger() ? table.trigger().version() : "");
   }
 
@@ -138,7 +139,10 @@ public record TableSignature(
             relation ->
                 states.put(
                     relation.oid(),
-                    relation.storage().fileNode() + ":" + relation.storage().attachXmin()));
+                    relation.storage().fileNode()
+                        + ":"
+                        + relation.storage().attachXmin()
+                        + relation.identityState()));
     return states;
   }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches one served table's catalog changes with their messages in the stream. The catalog is read
@@ -26,7 +27,37 @@ public final class UnconfirmedDdl {
   private final Set<Long> writtenOids = new HashSet<>();
 
   /** The relations that were attached or got a new file, for which no message has arrived. */
-  private final Set<Long> unexplainedOids = new HashSet<>();
+  private final Map<Long, TableSchema.Storage> unexplainedByOid = new HashMap<>();
+
+  /** The partitions that may have had rows when they were attached. */
+  private final Set<Long> loadedOids = new HashSet<>();
+
+  /** Whether a served column may have been a generated one since the last confirmation. */
+  private boolean mayHaveBeenGenerated;
+
+  /** Records the definition that a new one replaces; null if only its signature is known. */
+  public void recordPrevious(@Nullable TableSchema previous) {
+    mayHaveBeenGenerated |= previous == null || hasGeneratedColumn(previous);
+  }
+
+  public void recordLoaded(TableSchema.Relation partition) {
+    loadedOids.add(partition.oid());
+  }
+
+  /**
+   * Called at the end of an application's transaction, which must not appear without the DDL that
+   * it contains or follows. The position of DDL without a message is unknown, unless it is {@code
+   * xid}.
+   */
+  public void requireMessagesThrough(int xid) {
+    unexplainedByOid.forEach(
+        (oid, storage) -> {
+          if ((int) storage.xmin() == xid || loadedOids.contains(oid)) {
+            throw new SourceException.CopyRequired(
+                "a transaction may follow an attachment or a rewrite that has no message of the event trigger");
+          }
+        });
+  }
 
   /** Records {@code partition} as attached at an unknown position. */
   public void addPartition(TableSchema.Relation partition) {
@@ -39,7 +70,7 @@ public final class UnconfirmedDdl {
 
   /** Requires a {@link DdlMessage} or a TRUNCATE of {@code relation} before the confirmation. */
   public void expectMessage(TableSchema.Relation relation) {
-    unexplainedOids.add(relation.oid());
+    unexplainedByOid.put(relation.oid(), relation.storage());
   }
 
   public void applyRowChange(long leafOid) {
@@ -52,7 +83,7 @@ public final class UnconfirmedDdl {
   }
 
   public void applyTruncate(List<Long> relationOids) {
-    relationOids.forEach(unexplainedOids::remove);
+    relationOids.forEach(unexplainedByOid::remove);
   }
 
   /** {@code table} and {@code signature} were read after the commit of {@code xid}. */
@@ -63,12 +94,12 @@ public final class UnconfirmedDdl {
     } else if (mayChangeRows(message, table, signature)) {
       throw new SourceException.CopyRequired("it was rewritten");
     }
-    message.relationOids().forEach(unexplainedOids::remove);
+    message.relationOids().forEach(unexplainedByOid::remove);
   }
 
   /** Called when the stream has delivered every transaction that the last catalog read showed. */
   public void requireAllMessages() {
-    if (!unexplainedOids.isEmpty()) {
+    if (!unexplainedByOid.isEmpty()) {
       throw new SourceException.CopyRequired(
           "a partition was attached or rewritten without a message of the event trigger");
     }
@@ -89,15 +120,19 @@ public final class UnconfirmedDdl {
   }
 
   /** Only a generated column's expression can be changed on a partition alone. */
-  private static boolean mayChangeRows(
-      DdlMessage message, TableSchema table, TableSignature signature) {
+  private boolean mayChangeRows(DdlMessage message, TableSchema table, TableSignature signature) {
     boolean isAltered = signature.columnsHash() != signature.confirmed().columnsHash();
     int reasons = message.rewriteReasons();
     if ((reasons & ~(DdlMessage.DEFAULT_VALUE | DdlMessage.COLUMN_TYPE)) != 0) {
       return true;
-    } else if (table.columns().stream().anyMatch(TableSchema.Column::isGenerated)) {
+    } else if (hasGeneratedColumn(table)) {
       return isAltered || table.isPartitioned();
     }
-    return isAltered && (reasons & DdlMessage.COLUMN_TYPE) != 0;
+    // DROP EXPRESSION may have followed the rewrite.
+    return isAltered && (mayHaveBeenGenerated || (reasons & DdlMessage.COLUMN_TYPE) != 0);
+  }
+
+  private static boolean hasGeneratedColumn(TableSchema table) {
+    return table.columns().stream().anyMatch(TableSchema.Column::isGenerated);
   }
 }

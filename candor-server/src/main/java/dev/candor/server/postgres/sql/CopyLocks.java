@@ -14,7 +14,7 @@ public final class CopyLocks {
   private static final String BLOCKERS_QUERY =
       """
       SELECT %s(a.pid) FROM pg_stat_activity a
-      WHERE CASE WHEN application_name = ? AND datname = current_database() AND usename = current_user
+      WHERE CASE WHEN application_name = ? AND datname = current_database() AND usename = session_user
         THEN EXISTS (SELECT FROM pg_locks l WHERE waitstart < clock_timestamp() - interval '200ms'
           AND a.pid = ANY (pg_blocking_pids(l.pid))) END
       """;

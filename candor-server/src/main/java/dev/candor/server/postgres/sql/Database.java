@@ -13,6 +13,16 @@ import org.postgresql.PGProperty;
 
 /** Opens connections to one shard's database. No message of this class contains the URL. */
 public final class Database {
+  /** A standby rejects every query under the default isolation level {@code serializable}. */
+  private static final String BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED;";
+
+  /** Records where two settings came from, which SET overwrites. It trusts no search path. */
+  private static final String LOGIN_SOURCES =
+      """
+      SELECT pg_catalog.set_config(pg_catalog.concat('candor.source_of_', name), source, false)
+      FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) ANY ('{search_path,synchronous_commit}');
+      """;
+
   /**
    * Makes COPY and pgoutput print equal text whatever the role's defaults are. No timeout may end a
    * long copy, except that of a paused or lost origin; those that are set by name do not exist in
@@ -30,7 +40,7 @@ public final class Database {
       SET idle_in_transaction_session_timeout = '30s';
       SET default_transaction_isolation = 'read committed'; SET wal_sender_timeout = '30s';
       SET plan_cache_mode = force_generic_plan; SET logical_decoding_work_mem = '1MB';
-      SET quote_all_identifiers = off
+      SET quote_all_identifiers = off; SET standard_conforming_strings = on; SET array_nulls = on
       """;
 
   private static final int TIMEOUT_SECONDS = 5;
@@ -78,7 +88,15 @@ public final class Database {
 
   public SqlConnection openConnection() throws SQLException {
     // The server must abandon a lock wait before the client abandons the connection.
-    return openPrimaryConnection(new Properties(), _ -> localeSetting + "SET lock_timeout = '3s'");
+    SqlConnection connection =
+        openPrimaryConnection(new Properties(), _ -> localeSetting + "SET lock_timeout = '3s'");
+    try {
+      var _ = SearchPath.loadSchemas(connection);
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   /**
@@ -177,13 +195,21 @@ public final class Database {
     }
     try {
       // A pooler invents its own process IDs, and would pass the settings on to other clients.
-      if (!connection.queryBoolean(
-          "SELECT pg_backend_pid() = " + connection.getDriverApi().getBackendPID())) {
+      if (!connection
+          .queryTexts(BEGIN + "SELECT pg_catalog.pg_backend_pid(); COMMIT")
+          .equals(List.of(Integer.toString(connection.getDriverApi().getBackendPID())))) {
         throw new SQLException(
             "the URL leads to a connection pooler; connect to PostgreSQL directly");
       }
+      connection.execute(
+          BEGIN
+              + LOGIN_SOURCES
+              + SearchPath.SET_CATALOG_PATH
+              + ";"
+              + SESSION_SETTINGS
+              + "; COMMIT");
       connection.loadRowEncoding();
-      connection.execute(SESSION_SETTINGS + ";" + settings.apply(connection));
+      connection.execute(settings.apply(connection));
       ValueTruncator.install(connection, PGProperty.REPLICATION.isPresent(properties));
       return connection;
     } catch (SQLException e) {

@@ -136,7 +136,6 @@ public final class RowEncoding {
   private static Map<Integer, byte[]> queryEucSequences(SqlConnection connection, String name)
       throws SQLException {
     Map<Integer, byte[]> sequences = new HashMap<>();
-    connection.execute("SET statement_timeout = 0");
     for (String prefix : name.equals("EUC_TW") ? EUC_TW_PREFIXES : EUC_JP_PREFIXES) {
       connection.execute(PLANE_STATEMENT.replace("%s", prefix));
       connection

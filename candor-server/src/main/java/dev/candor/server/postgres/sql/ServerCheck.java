@@ -26,6 +26,27 @@ public final class ServerCheck {
         WHERE lower(name) = 'default_transaction_read_only' AND applied AND setting ~* '^(on|t|y|1)')
       """;
 
+  private static final String COMMIT_DEFAULT_QUERY =
+      """
+      SELECT CASE WHEN EXISTS (SELECT FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+          WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database())
+            AND setconfig::text ~* '[{,]synchronous_commit=') THEN 'overridden'
+        WHEN current_setting('candor.source_of_synchronous_commit')
+          NOT IN ('global', 'database', 'user', 'database user', 'client') THEN reset_val
+        WHEN has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')
+          AND has_function_privilege('pg_read_file(text)', 'EXECUTE') THEN 'readable'
+        ELSE 'hidden' END
+      FROM pg_settings WHERE name = 'synchronous_commit'
+      """;
+
+  /** The server's command line precedes its configuration files. */
+  private static final String COMMIT_FILES_QUERY =
+      """
+      SELECT coalesce(substring(lower(pg_read_file('postmaster.opts')) FROM '.*synchronous[-_]commit=([a-z0-9]+)'),
+        (SELECT lower(setting) FROM pg_show_all_file_settings()
+          WHERE lower(name) = 'synchronous_commit' ORDER BY seqno DESC LIMIT 1)) IN ('off', 'false', 'no', '0')
+      """;
+
   private static final String RESTART = " -- then restart PostgreSQL";
 
   /** Earlier ones decode with a stale catalog after DDL that ran beside an open transaction. */
@@ -168,10 +189,7 @@ public final class ServerCheck {
     }
   }
 
-  /**
-   * A role's setting applies only at its login, and one for this database precedes one for all.
-   * This session overrides the setting, so its value before that is in {@code reset_val}.
-   */
+  /** A role's setting applies only at its login, and one for this database precedes one for all. */
   private void checkSynchronousCommit() throws SQLException {
     List<String> fixes =
         connection.queryRows(
@@ -189,9 +207,7 @@ public final class ServerCheck {
                 AND has_database_privilege(oid, current_database(), 'CONNECT')))
             """,
             row -> row.getString(1));
-    if (fixes.isEmpty()
-        && connection.queryBoolean(
-            "SELECT reset_val = 'off' FROM pg_settings WHERE name = 'synchronous_commit'")) {
+    if (fixes.isEmpty() && isCommitAsynchronousByDefault()) {
       fixes.add(formatReload("synchronous_commit = on"));
     }
     if (!fixes.isEmpty()) {
@@ -201,6 +217,25 @@ public final class ServerCheck {
               "synchronous_commit is off, so a crash can lose acknowledged commits",
               String.join(" ", fixes)));
     }
+  }
+
+  /**
+   * Returns whether the server's {@code off} applies to a role without a setting. This session has
+   * its login's value in {@code reset_val}. If that was not the server's, only the files show it.
+   */
+  private boolean isCommitAsynchronousByDefault() throws SQLException {
+    String state = connection.queryText(COMMIT_DEFAULT_QUERY);
+    if (state.equals("readable")) {
+      return connection.queryBoolean(COMMIT_FILES_QUERY);
+    } else if (state.equals("hidden")) {
+      findings.add(
+          Finding.createError(
+              "synchronous_commit",
+              "the role or the URL sets synchronous_commit, which hides whether the server has it off",
+              connection.queryText(
+                  "SELECT format('ALTER DATABASE %I SET synchronous_commit = on; -- or reset it for the role %I and in the URL; the origin sets it itself', current_database(), session_user)")));
+    }
+    return state.equals("off");
   }
 
   private String getSetting(String name) throws SQLException {
