@@ -4,9 +4,11 @@ import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.replication.SingleCopyMemory;
 import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +76,12 @@ final class ClusterStores {
     for (Store store : stores) {
       ClusterId ownId = store.identity.findClusterId();
       if (ownId == null || ownId.equals(storedId)) {
-        StoreBootstrap.adopt(createConfig(store.origin, clusterId), storedId);
+        NodeConfig config = createConfig(store.origin, clusterId);
+        StoreBootstrap.adopt(config, storedId);
+        if (isFromAnotherDirectory()) {
+          // The record at this address is of the cluster that ran in the other directory.
+          Files.deleteIfExists(SingleCopyMemory.resolveFile(config));
+        }
       }
     }
   }
@@ -97,9 +104,7 @@ final class ClusterStores {
 
   /** Returns whether the data comes from another directory, and ran at other addresses there. */
   private boolean isCopy(ClusterId storedId) throws IOException {
-    if (layout != null
-        && (layout.directory() == null
-            || layout.directory().equals(directory.toRealPath().toString()))) {
+    if (!isFromAnotherDirectory()) {
       return false;
     }
     for (Store store : stores) {
@@ -108,6 +113,12 @@ final class ClusterStores {
       }
     }
     return false;
+  }
+
+  private boolean isFromAnotherDirectory() throws IOException {
+    return layout == null
+        || (layout.directory() != null
+            && !layout.directory().equals(directory.toRealPath().toString()));
   }
 
   private NodeConfig createConfig(ClusterPlan.Node origin, ClusterId clusterId) {

@@ -3,6 +3,7 @@ package dev.candor.cli.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.PortReservation;
 import dev.candor.core.causal.Position;
 import dev.candor.core.node.Role;
@@ -15,6 +16,8 @@ import dev.candor.server.edge.EdgeServer;
 import dev.candor.server.origin.OriginServer;
 import dev.candor.server.origin.ReplicaAdmin;
 import dev.candor.server.origin.StoreAdmin;
+import dev.candor.server.store.BackupArchive;
+import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.StoreBootstrap;
 import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
@@ -135,24 +138,42 @@ public final class Deployment implements AutoCloseable {
     List<String> replicas =
         shards.stream().filter(shard -> shard.contains(address)).findFirst().orElseThrow();
     return parseSettings(
+        settings,
         """
-        %s
         role: origin
         origin: {shard: %d, replica: %d, data_dir: '%s', witness_wait: 100ms}
         replication: {memory_dir: '%s'}
         """
             .formatted(
-                settings,
                 shards.indexOf(replicas),
                 replicas.indexOf(address),
                 root.resolve(directoryName),
                 Files.createDirectories(memoryRoot.resolve("memory-" + bootCount))));
   }
 
+  /** Copies a stopped origin's files, as a restore from an archive does. */
+  void copyFiles(String sourceName, String targetName) throws IOException {
+    Candor.run(new ProcessBuilder("cp", "-R", root + "/" + sourceName, root + "/" + targetName));
+  }
+
+  /** As {@link #copyFiles}, but keeps the lock file's creation time, as a volume snapshot does. */
+  void snapshotDisk(String sourceName, String targetName) throws IOException {
+    copyFiles(sourceName, targetName);
+    Path lock = root.resolve(targetName).resolve("lock");
+    Files.delete(lock);
+    Files.createLink(lock, root.resolve(sourceName).resolve("lock"));
+  }
+
+  void restoreBackup(Path backup, String directoryName) throws IOException {
+    try (DataDirectory directory = DataDirectory.lock(root.resolve(directoryName))) {
+      BackupArchive.restore(backup, directory);
+    }
+  }
+
   void startEdge(int nodeIndex, String settings) throws IOException {
     startNode(
         nodeIndex,
-        parseSettings(settings + "\nlisten: {mesh_port: " + ports.getMeshPort(nodeIndex) + "}"));
+        parseSettings(settings, "listen: {mesh_port: " + ports.getMeshPort(nodeIndex) + "}"));
   }
 
   public void stopNode(int nodeIndex) {
@@ -256,11 +277,12 @@ public final class Deployment implements AutoCloseable {
     ports.close();
   }
 
-  private static NodeConfig parseSettings(String settings) {
+  private static NodeConfig parseSettings(String settings, String nodeSettings) {
     return new ConfigLoader()
         .addYaml(
             "{cluster_id: test, access: {allow_anonymous: true}, http: {threads: 1}}", "defaults")
         .addYaml(settings, "settings")
+        .addYaml(nodeSettings, "node")
         .load();
   }
 

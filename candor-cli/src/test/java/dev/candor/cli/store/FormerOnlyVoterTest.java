@@ -3,7 +3,6 @@ package dev.candor.cli.store;
 import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.cli.Candor;
 import dev.candor.server.origin.ReplicaAdmin;
 import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Origin 0 reboots onto a copy of its disk from when it was the only voter. The cluster has no edge
@@ -79,7 +79,7 @@ class FormerOnlyVoterTest {
     // The promotion needs 2 s of the learner.
     nodes.stopNode(1);
     nodes.stopNode(0);
-    Candor.run(new ProcessBuilder("cp", "-R", root + "/current", root + "/copy"));
+    nodes.snapshotDisk("current", "copy");
     nodes.startOrigin(0, "current", formatSettings(0));
     addSecondVoter();
     nodes.rebootHosts();
@@ -91,9 +91,27 @@ class FormerOnlyVoterTest {
     waitUntilAsserted(() -> assertThat(nodes.get(0, KEY).body()).isEqualTo("new"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Its disk, memory and messages are those of a single copy after a power loss",
+      withExceptions = AssertionError.class)
+  void formerSingleCopyThatNoLaterReplicaReachesTakesNoWrite() throws Exception {
+    nodes.startOrigin(0, "current", formatSettings(0));
+    writeValue("old");
+    copyDisk(formatSettings(0));
+    addSecondVoter();
+    nodes.rebootHosts();
+
+    nodes.startOrigin(0, "copy", formatSettings(0));
+
+    waitUntilAsserted(
+        () -> assertThat(nodes.get(0, KEY).body()).doesNotContain("starting", "no_leader"));
+    assertThat(nodes.put(0, KEY, "lost").statusCode()).isEqualTo(503);
+  }
+
   private void copyDisk(String settings) throws IOException {
     nodes.stopNode(0);
-    Candor.run(new ProcessBuilder("cp", "-R", root + "/current", root + "/copy"));
+    nodes.snapshotDisk("current", "copy");
     nodes.startOrigin(0, "current", settings);
   }
 

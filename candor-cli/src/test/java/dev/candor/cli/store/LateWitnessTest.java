@@ -3,7 +3,6 @@ package dev.candor.cli.store;
 import static dev.candor.cli.store.Deployment.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.cli.Candor;
 import dev.candor.client.Version;
 import dev.candor.core.causal.EpochChain;
 import java.io.IOException;
@@ -50,9 +49,7 @@ class LateWitnessTest {
       waitUntilReadinessIs(nodes, 200);
       REPLICAS.forEach(nodes::stopNode);
       for (int replica : REPLICAS) {
-        Candor.run(
-            new ProcessBuilder(
-                "cp", "-R", root + "/current-" + replica, root + "/copy-" + replica));
+        nodes.snapshotDisk("current-" + replica, "copy-" + replica);
       }
       startReplicas(nodes, "current", settings);
       if (isWitnessAhead) {
@@ -88,7 +85,7 @@ class LateWitnessTest {
   /** Accepts a loss on the witness's shard, so that the ticks of both shards jump by years. */
   private void advanceTicks(Deployment nodes, String settings) throws IOException {
     nodes.stopNode(WITNESS);
-    Candor.run(new ProcessBuilder("cp", "-R", root + "/witness", root + "/lost-witness"));
+    nodes.snapshotDisk("witness", "lost-witness");
     nodes.startOrigin(WITNESS, "lost-witness", settings);
     waitUntilAsserted(
         () -> assertThat(nodes.put(WITNESS, "/other", "lost").statusCode()).isEqualTo(204));

@@ -32,8 +32,8 @@ class LostDependencyTest {
         BackupArchive.restore(root.resolve("backup.zip"), directory);
       }
       nodes.startOrigin(0, "restored", settings);
-      String later = writePrice(nodes);
       nodes.startOrigin(1, "balances", settings);
+      String later = writePrice(nodes);
       waitUntilAsserted(() -> assertThat(nodes.get(1, "/balance").statusCode()).isEqualTo(404));
 
       assertThat(nodes.get(0, "/price", "Candor-After", lost + ", " + later).body())

@@ -292,6 +292,7 @@ class StoredSettingsTest {
     }
 
     nodes.startOrigin(1, "restored", settings);
+    waitUntilAsserted(() -> assertThat(nodes.acceptLoss(1).statusCode()).isEqualTo(200));
     waitUntilAsserted(
         () ->
             assertThat(nodes.sendKeyedWrite(1, "DELETE", MOVED_KEY, "", "delete").statusCode())

@@ -85,6 +85,21 @@ record EdgeContext(
             lane, stripe, getStripeCount(), TimeUnit.NANOSECONDS.toMillis(nowNanos)));
   }
 
+  /**
+   * Reports the seen position at the addresses where a restore of the silent {@code shard} would
+   * run. An origin there checks its store against it, and answers with its announcement.
+   */
+  void contactOtherAddresses(int shard) {
+    for (Address contact : topology.replicas().listContacts(shard)) {
+      if (!topology.origins().get(shard).contains(contact)) {
+        network.send(
+            contact,
+            new BroadcastMessage.SeenPosition(
+                shard, sink.getSeenPosition(shard), findHighestTick()));
+      }
+    }
+  }
+
   void sendToOrigins(int shard, Message message) {
     topology.origins().get(shard).forEach(origin -> network.send(origin, message));
   }

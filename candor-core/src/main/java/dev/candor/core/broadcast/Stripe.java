@@ -353,6 +353,9 @@ final class Stripe {
       }
       if (renews) {
         updateForwarder(shard, nowNanos);
+        if (isGateway() && detour.isDirectPathSilent(context.settings(), nowNanos)) {
+          context.contactOtherAddresses(shard);
+        }
       }
       hasDetours |= detour.getAddress() != null || detour.forwarder.getAddress() != null;
     }

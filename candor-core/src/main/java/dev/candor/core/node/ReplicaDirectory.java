@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +68,11 @@ public final class ReplicaDirectory {
     }
   }
 
-  /** Everything that one change replaces. {@code sets} and {@code addresses} are by shard. */
+  /** Everything that one change replaces. All but {@code shardsByAddress} is by shard. */
   private record State(
       long changeCount,
       Map<Integer, Announcement> announcements,
+      Map<Integer, ReplicaSet> candidates,
       List<ReplicaSet> sets,
       List<List<Address>> addresses,
       Map<Address, Integer> shardsByAddress) {}
@@ -83,7 +86,7 @@ public final class ReplicaDirectory {
   /** Takes the sets of the settings, by shard. */
   public ReplicaDirectory(List<ReplicaSet> configuredSets) {
     this.configuredSets = List.copyOf(configuredSets);
-    state = createState(0, Map.of());
+    state = createState(0, Map.of(), Map.of());
   }
 
   /** Returns a directory whose replicas have only mesh addresses. */
@@ -118,6 +121,25 @@ public final class ReplicaDirectory {
     return state.addresses;
   }
 
+  /**
+   * Lists every address at which {@code shard} may answer if its known replicas do not: also those
+   * of its {@link #findCandidate candidate} and of the settings, where a restore would run.
+   */
+  public List<Address> listContacts(int shard) {
+    State current = state;
+    return Stream.of(
+            current.sets.get(shard), current.candidates.get(shard), configuredSets.get(shard))
+        .filter(Objects::nonNull)
+        .flatMap(set -> set.listAddresses().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the last set of {@link #addIntroduction} that did not outrank the known one. */
+  public @Nullable ReplicaSet findCandidate(int shard) {
+    return state.candidates.get(shard);
+  }
+
   /** Returns the replica with {@code index}, or a voter if this node knows no such replica. */
   public Replica getReplica(int shard, int index) {
     ReplicaSet set = state.sets.get(shard);
@@ -150,6 +172,24 @@ public final class ReplicaDirectory {
     }
   }
 
+  /**
+   * Records the announcement in the hello of one of its own origins. A restored or adopted history
+   * can outrank the former one only once it serves, for which it needs this node's answer. Until
+   * then it is a candidate, whose addresses are admitted but get no requests.
+   */
+  public synchronized void addIntroduction(Announcement announcement) {
+    addAnnouncement(announcement);
+    ReplicaSet set = announcement.set;
+    if (set.shard() < configuredSets.size()
+        && set.shard() != ownShard
+        && HistoryIds.isAdoptedOrRestored(set.historyId())
+        && state.sets.get(set.shard()).historyId() != set.historyId()) {
+      Map<Integer, ReplicaSet> candidates = new TreeMap<>(state.candidates);
+      candidates.put(set.shard(), set);
+      state = createState(state.changeCount, state.announcements, candidates);
+    }
+  }
+
   /** Records that another node knows {@code revision}. */
   public synchronized void recordRevision(Revision revision) {
     if (revision.shard == ownShard && revision.historyId == ownHistoryId) {
@@ -163,8 +203,8 @@ public final class ReplicaDirectory {
   }
 
   /**
-   * Makes {@code set}, from this origin's own store, the only source for its shard. An unchanged
-   * set that equals the settings needs no announcement, so such a cluster exchanges none.
+   * Makes {@code set}, from this origin's own store, the only source for its shard. Only the first
+   * replicas of an initialized shard are in every node's settings, and need no announcement.
    */
   public synchronized void publishOwnSet(ReplicaSet set, long minGeneration) {
     Announcement known = findAnnouncement(set.shard());
@@ -183,6 +223,7 @@ public final class ReplicaDirectory {
         known != null
             || minGeneration > 0
             || set.version() > 1
+            || HistoryIds.isAdoptedOrRestored(set.historyId())
             || !set.hasMembersOf(configuredSets.get(ownShard));
     if (isNeeded && !announcement.equals(known)) {
       putAnnouncement(announcement);
@@ -192,20 +233,30 @@ public final class ReplicaDirectory {
   private void putAnnouncement(Announcement announcement) {
     Map<Integer, Announcement> announcements = new TreeMap<>(state.announcements);
     announcements.put(announcement.set.shard(), announcement);
-    state = createState(state.changeCount + 1, announcements);
+    Map<Integer, ReplicaSet> candidates = new TreeMap<>(state.candidates);
+    candidates.values().removeIf(set -> set.historyId() == announcement.set.historyId());
+    state = createState(state.changeCount + 1, announcements, candidates);
   }
 
-  private State createState(long changeCount, Map<Integer, Announcement> announcements) {
+  private State createState(
+      long changeCount,
+      Map<Integer, Announcement> announcements,
+      Map<Integer, ReplicaSet> candidates) {
     List<ReplicaSet> sets = new ArrayList<>(configuredSets);
     announcements.forEach((shard, announcement) -> sets.set(shard, announcement.set));
     Map<Address, Integer> shardsByAddress = new HashMap<>();
-    Stream.concat(configuredSets.stream(), announcements.values().stream().map(Announcement::set))
+    Stream.of(
+            candidates.values().stream(),
+            configuredSets.stream(),
+            announcements.values().stream().map(Announcement::set))
+        .flatMap(Function.identity())
         .forEach(
             set ->
                 set.listAddresses().forEach(address -> shardsByAddress.put(address, set.shard())));
     return new State(
         changeCount,
         announcements,
+        candidates,
         List.copyOf(sets),
         sets.stream().map(ReplicaSet::listAddresses).toList(),
         shardsByAddress);

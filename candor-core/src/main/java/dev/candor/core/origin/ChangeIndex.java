@@ -33,6 +33,10 @@ final class ChangeIndex {
   /** Returns the IDs whose last stored change is after {@code fromTick}. */
   static BitSet loadChangedIds(StoreView view, long fromTick) {
     BitSet keyIds = new BitSet();
+    ShardMetadata metadata = ShardMetadata.load(view);
+    if (fromTick < metadata.minimumTick) {
+      keyIds.set(0, metadata.nextKeyId);
+    }
     scanLog(
         view,
         fromTick,

@@ -7,6 +7,7 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.HistoryIds;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -19,8 +20,11 @@ import java.util.List;
  *
  * @param firstDelta covers everything that the predecessor may have stored without publishing it,
  *     so edges that were current cross into this epoch without a repair
+ * @param needsConfirmation whether this epoch only checks the store against the peers' positions.
+ *     Another one with {@link Plan#isConfirmed} must follow it
  */
-record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
+record EpochStart(
+    EpochChain chain, ShardMetadata metadata, Delta firstDelta, boolean needsConfirmation) {
   /** September 2001. Ticks start at the wall clock, so a lower one was never issued, nor lost. */
   private static final long EARLIEST_ISSUED_TICK = 1_000_000_000_000L;
 
@@ -33,6 +37,8 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
    * @param seenPosition the furthest position that a peer has reported
    * @param isColdStart see {@link ColdStart}
    * @param tag the {@link ColdStart#tag}, if this epoch needs a new one
+   * @param historyId see {@link HistoryIds}; 0 for a store without a data directory
+   * @param isConfirmed whether an earlier epoch has passed its check, and no witness is missing
    */
   record Plan(
       int shard,
@@ -43,7 +49,9 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
       long acceptedLossId,
       Position seenPosition,
       boolean isColdStart,
-      long tag) {}
+      long tag,
+      long historyId,
+      boolean isConfirmed) {}
 
   static EpochStart build(Plan plan, TickClock clock, StoreView view, Mutations mutations) {
     ShardMetadata metadata = ShardMetadata.load(view);
@@ -63,7 +71,17 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
     StoredPlacement placement = StoredPlacement.load(view);
     boolean hasNewPlacement =
         placement != null && !links.isEmpty() && placement.tick() > links.getLast().startTick();
-    if (saveAcceptedLoss(plan.acceptedLossId, view, mutations) || plan.lostPosition.isKnown()) {
+    boolean acceptsLoss =
+        hasOtherId(view, StoreKeys.forAcceptedLoss(), plan.acceptedLossId)
+            || plan.lostPosition.isKnown();
+    boolean isNewHistory =
+        HistoryIds.isAdoptedOrRestored(plan.historyId)
+            && hasOtherId(view, StoreKeys.forConfirmedHistory(), plan.historyId);
+    // A second 'store init' looks like the first, so no shard may begin at version 0.
+    boolean isEmpty =
+        plan.historyId != 0 && metadata.lastWriteTick == 0 && metadata.minimumTick == 0;
+    if (acceptsLoss) {
+      saveId(mutations, StoreKeys.forAcceptedLoss(), plan.acceptedLossId);
       Position lostPosition = plan.lostPosition.isKnown() ? plan.lostPosition : plan.seenPosition;
       incarnation = Math.max(incarnation, lostPosition.lineage().incarnation()) + 1;
       links.clear();
@@ -75,6 +93,21 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
               EpochChain.addLossJumps(metadata.ceilingTick, startTick));
       startTick = clock.getTickAbove(Math.max(startTick, lostTick) + EpochChain.LOSS_JUMP_TICKS);
       metadata.minimumTick = startTick;
+    } else if (plan.isConfirmed) {
+      // The chain stays, so a witness that arrives later still reveals the lost writes.
+      boolean isRestored = isNewHistory && HistoryIds.isRestored(plan.historyId);
+      if (isRestored) {
+        startTick = clock.getTickAbove(startTick + EpochChain.LOSS_JUMP_TICKS);
+      }
+      if (isRestored || isEmpty) {
+        metadata.minimumTick = startTick;
+        // An edge that holds earlier versions repairs the gap, which names every key.
+        metadata.sealedTick = startTick;
+      }
+    }
+    boolean isConfirmed = acceptsLoss || plan.isConfirmed;
+    if (isNewHistory && isConfirmed) {
+      saveId(mutations, StoreKeys.forConfirmedHistory(), plan.historyId);
     }
     long epoch = plan.epoch;
     if (links.isEmpty()) {
@@ -117,17 +150,25 @@ record EpochStart(EpochChain chain, ShardMetadata metadata, Delta firstDelta) {
         new GapDeltaFactory(plan.shard, plan.shardCount, seal, metadata.lastWriteTick);
     long fromTick = metadata.sealedTick;
     return new EpochStart(
-        chain, metadata, factory.createDelta(fromTick, ChangeIndex.loadChangedIds(view, fromTick)));
+        chain,
+        metadata,
+        factory.createDelta(fromTick, ChangeIndex.loadChangedIds(view, fromTick)),
+        (isNewHistory || isEmpty) && !isConfirmed);
   }
 
-  /** Returns false if {@code lossId} is 0, or an earlier epoch has saved it. */
-  private static boolean saveAcceptedLoss(long lossId, StoreView view, Mutations mutations) {
-    byte[] encoded = ByteBuffer.allocate(Long.BYTES).putLong(lossId).array();
-    if (lossId == 0 || Arrays.equals(encoded, view.get(StoreKeys.forAcceptedLoss()))) {
-      return false;
+  /** Returns false if {@code id} is 0, or an earlier epoch has saved it under {@code key}. */
+  private static boolean hasOtherId(StoreView view, byte[] key, long id) {
+    return id != 0 && !Arrays.equals(encodeId(id), view.get(key));
+  }
+
+  private static void saveId(Mutations mutations, byte[] key, long id) {
+    if (id != 0) {
+      mutations.put(key, encodeId(id));
     }
-    mutations.put(StoreKeys.forAcceptedLoss(), encoded);
-    return true;
+  }
+
+  private static byte[] encodeId(long id) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
   }
 
   private static void addColdStart(List<ColdStart> coldStarts, EpochChain.Link link, long tag) {

@@ -157,7 +157,7 @@ final class LeaderDirectory {
         unansweredCounts[shard]++;
         receivers.add(context.topology().getOrigin(shard, leaderIndexes.get(shard)));
       } else {
-        receivers.addAll(getReplicas(shard));
+        receivers.addAll(context.topology().replicas().listContacts(shard));
       }
     }
     int receiverCount = Math.min(receivers.size() + FOLLOWERS_PER_ROUND, otherReplicas.size());

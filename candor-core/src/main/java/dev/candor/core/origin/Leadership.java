@@ -5,6 +5,7 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.HistoryIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One period in which this replica may write: the whole run of a single copy, or one leader term.
  * It begins an epoch, checks the resulting chain against what peers have seen, and then serves
- * through a {@link Sequencer}, unless the store was rolled back.
+ * through a {@link Sequencer}, unless the store was rolled back. A store that needs a {@link
+ * HistoryConfirmation}, or higher versions, serves only in a second epoch.
  */
 final class Leadership {
   private record Opened(EpochStart start, StoreSnapshot snapshot) {}
@@ -29,6 +31,10 @@ final class Leadership {
   private boolean isEpochDue = true;
   private Position lostPosition = Position.NONE;
   private long acceptedLossId;
+  private long historyId;
+  private boolean isCopied;
+  private boolean isConfirmed;
+  private boolean needsConfirmation;
   private @Nullable Opened opened;
   private @Nullable EpochChain chain;
   private @Nullable Sequencer sequencer;
@@ -85,7 +91,8 @@ final class Leadership {
       chain = start.chain();
       metadata = start.metadata();
       checkPeerPositions(nowNanos);
-      if (rollback == null) {
+      needsConfirmation = start.needsConfirmation() || (needsWitnessesForCopy() && !isConfirmed);
+      if (rollback == null && !needsConfirmation) {
         sequencer = new Sequencer(context, storage, authority, start);
         sequencer.start(start.firstDelta(), snapshot, nowNanos);
       } else {
@@ -95,6 +102,10 @@ final class Leadership {
     updateRollbackProof(nowNanos);
     if (isRollbackProven && isOnlyTickAhead()) {
       scheduleEpoch();
+      return nowNanos;
+    }
+    if (isConfirmationDue() && !awaitsWitnesses()) {
+      confirmHistory();
       return nowNanos;
     }
     return sequencer == null ? Long.MAX_VALUE : sequencer.poll(nowNanos);
@@ -120,6 +131,23 @@ final class Leadership {
     acceptedLossId = lossId;
   }
 
+  /** Must precede the first poll. See {@link EpochStart.Plan#historyId}. */
+  void setHistory(long historyId, DirectoryEvidence evidence) {
+    this.historyId = historyId;
+    isCopied = evidence == DirectoryEvidence.COPIED;
+  }
+
+  /** Returns whether the store serves only after {@link #confirmHistory}. */
+  boolean awaitsWitnesses() {
+    return isConfirmationDue()
+        && (HistoryIds.isAdoptedOrRestored(historyId) || needsWitnessesForCopy());
+  }
+
+  void confirmHistory() {
+    isConfirmed = true;
+    scheduleEpoch();
+  }
+
   /** Returns whether the next poll may begin an incarnation for {@link #setAcceptedLossId}. */
   boolean isAcceptanceDue() {
     return isEpochDue && acceptedLossId != 0;
@@ -135,7 +163,7 @@ final class Leadership {
       return false;
     }
     lostPosition = rollback.seenPosition();
-    scheduleEpoch();
+    confirmHistory();
     return true;
   }
 
@@ -147,7 +175,17 @@ final class Leadership {
     closeSequencer();
   }
 
+  private boolean isConfirmationDue() {
+    return needsConfirmation && rollback == null;
+  }
+
+  /** Beside a replica that has served, the election has shown that this one is current. */
+  private boolean needsWitnessesForCopy() {
+    return isCopied && isColdStart.getAsBoolean();
+  }
+
   private void scheduleEpoch() {
+    needsConfirmation = false;
     isRollbackProven = false;
     rollback = null;
     chain = null;
@@ -193,7 +231,9 @@ final class Leadership {
             acceptedLossId,
             peerPositions.findFurthestPosition(),
             isColdStart.getAsBoolean(),
-            ColdStart.createTag(random));
+            ColdStart.createTag(random),
+            historyId,
+            isConfirmed);
     List<EpochStart> result = new ArrayList<>(1);
     storage.commit(
         view -> {

@@ -16,6 +16,7 @@ import dev.candor.core.fill.ShardReader.Seal;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.ForwardedMessage;
+import dev.candor.core.node.HistoryIds;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
@@ -27,9 +28,9 @@ import dev.candor.core.page.PageMessage;
 import dev.candor.core.wire.Message;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -54,9 +55,14 @@ public final class OriginNode implements StateMachine {
   private final StartupWait startupWait;
   private final ServingLeaderProbe leaderProbe;
   private final ShardSurvey survey;
+  private final HistoryConfirmation confirmation;
   private @Nullable Leadership leadership;
   private LongSupplier acceptedLossIds = () -> 0;
-  private BooleanSupplier hasHistory = () -> true;
+  private IntPredicate isWitness = _ -> true;
+  private LongSupplier historyIds = () -> 0;
+  private DirectoryEvidence evidence = DirectoryEvidence.REMEMBERED;
+  private Consumer<Delta> sealListener = _ -> {};
+  private @Nullable String confirmationObstacle;
   private IntSupplier replicaIndex;
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
@@ -98,6 +104,7 @@ public final class OriginNode implements StateMachine {
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     leaderProbe = new ServingLeaderProbe(self.address(), context);
     survey = new ShardSurvey(context);
+    confirmation = new HistoryConfirmation(survey, startupWait, settings.minStartupWaitNanos());
     fillService =
         new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
   }
@@ -115,6 +122,7 @@ public final class OriginNode implements StateMachine {
             replicaIndex.getAsInt(),
             leaderProbe::isColdStart);
     leadership.setAcceptedLossId(acceptedLossIds.getAsLong());
+    leadership.setHistory(historyIds.getAsLong(), evidence);
   }
 
   /**
@@ -126,11 +134,41 @@ public final class OriginNode implements StateMachine {
   }
 
   /**
-   * Sets the source of whether the data directory has a history. An empty one answers no {@link
-   * ShardSurvey}, because the disk that knows the queried shard's position may only be unmounted.
+   * Sets the test of whether this origin answers the {@link ShardSurvey} of a shard. One with an
+   * empty directory must not, because the disk that knows the position may only be unmounted.
    */
-  public void setHistoryCheck(BooleanSupplier source) {
-    hasHistory = source;
+  public void setWitnessCheck(IntPredicate check) {
+    isWitness = check;
+  }
+
+  /** Describes the data directory, whose history ID an empty replica learns only later. */
+  public void setHistory(LongSupplier historyIdSource, DirectoryEvidence directoryEvidence) {
+    historyIds = historyIdSource;
+    evidence = directoryEvidence;
+    startupWait.setEvidence(directoryEvidence);
+  }
+
+  /** Sets what receives each sealed delta before an edge, a reader or a writer learns of it. */
+  public void setSealListener(Consumer<Delta> listener) {
+    sealListener = listener;
+  }
+
+  /** Takes a position of this shard from an earlier run. Must precede the first poll. */
+  public void restoreOwnPosition(String witnessName, Position position, long nowNanos) {
+    if (position.isKnown()) {
+      context.clock().advanceTo(position.tick(), nowNanos);
+      peerPositions.add(witnessName, position);
+    }
+  }
+
+  /** Returns whether the origins that a restored or adopted directory replaces still serve. */
+  public boolean hasServingSource() {
+    return isColdStart() && confirmation.isSourceServing(lastNanos);
+  }
+
+  /** Returns what a restored, adopted or copied directory waits for, or null. */
+  public @Nullable String findConfirmationObstacle() {
+    return leadership != null && leadership.awaitsWitnesses() ? confirmationObstacle : null;
   }
 
   /** Sets the source of this replica's index, for a shard whose replicas can change. */
@@ -250,15 +288,24 @@ public final class OriginNode implements StateMachine {
   /** Queries the other shards, and lists those that prevent the acceptance of a loss by silence. */
   public List<Integer> querySilentShards(long nowNanos) {
     survey.queryShards(nowNanos);
-    return survey.listSilentShards(nowNanos);
+    return findConfirmationObstacle() == null
+        ? survey.listSilentShards(nowNanos)
+        : confirmation.listUnreachableShards(nowNanos);
   }
 
   /**
-   * Serves a rolled-back store as a new incarnation.
+   * Serves a rolled-back store as a new incarnation, or an unconfirmed one without the answers of
+   * the seeds and of stopped shards.
    *
    * @return false if no rollback has been detected, or {@link #querySilentShards} lists a shard
    */
   public boolean acceptLoss() {
+    if (leadership != null
+        && leadership.awaitsWitnesses()
+        && confirmation.allowsOverride(lastNanos)) {
+      leadership.confirmHistory();
+      return true;
+    }
     return leadership != null
         && survey.listSilentShards(lastNanos).isEmpty()
         && leadership.acceptLoss();
@@ -291,6 +338,13 @@ public final class OriginNode implements StateMachine {
     } else if (leadership != null && startupWait.isFinished()) {
       deadlineNanos = leadership.poll(nowNanos);
     }
+    if (leadership != null && leadership.awaitsWitnesses()) {
+      confirmationObstacle = confirmation.pollObstacle(nowNanos);
+      if (confirmationObstacle == null) {
+        leadership.confirmHistory();
+      }
+      deadlineNanos = Math.min(deadlineNanos, nowNanos + StartupWait.POLL_INTERVAL_NANOS);
+    }
     if (getSequencer() != null) {
       leaderProbe.recordServing(nowNanos);
     } else if (leaderProbe.isColdStart()) {
@@ -307,6 +361,7 @@ public final class OriginNode implements StateMachine {
   }
 
   private void onSealed(Delta delta, long nowNanos) {
+    sealListener.accept(delta);
     publisher.publish(delta, nowNanos);
     fillService.onSealed(delta, Objects.requireNonNull(getSequencer()).getSealedChanges());
     leaders.onSealed(delta, nowNanos);
@@ -375,7 +430,7 @@ public final class OriginNode implements StateMachine {
       }
     } else if (message instanceof OriginMessage.SurveyQuery query
         && query.shard() < context.topology().shardCount()
-        && hasHistory.getAsBoolean()) {
+        && isWitness.test(query.shard())) {
       long tick =
           Math.max(
               context.clock().getTick(nowNanos),
@@ -471,6 +526,11 @@ public final class OriginNode implements StateMachine {
     public void onSeenPosition(Peer peer, Position seenPosition, long highestTick, long nowNanos) {
       context.clock().advanceTo(Math.max(highestTick, seenPosition.tick()), nowNanos);
 
+      if (seenPosition.isKnown()
+          && isColdStart()
+          && HistoryIds.isAdoptedOrRestored(historyIds.getAsLong())) {
+        confirmation.recordSeenTick(peer.address(), seenPosition.tick(), nowNanos);
+      }
       EpochChain chain = getChain();
       if (seenPosition.isKnown() && (chain == null || chain.contradicts(seenPosition))) {
         peerPositions.add(peer.name(), seenPosition);

@@ -3,6 +3,8 @@ package dev.candor.core.origin;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Replica;
+import dev.candor.core.node.ReplicaDirectory;
+import dev.candor.core.node.ReplicaSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,7 @@ final class ShardSurvey {
       nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
       var query = new OriginMessage.SurveyQuery(context.shard(), nowNanos);
       streamOtherShards()
-          .mapToObj(context.topology().origins()::get)
+          .mapToObj(context.topology().replicas()::listContacts)
           .flatMap(List::stream)
           .forEach(replica -> context.network().send(replica, query));
     }
@@ -54,8 +56,21 @@ final class ShardSurvey {
         .toList();
   }
 
+  /** Returns whether no process listens at any address of {@code shard}. */
+  boolean isStopped(int shard) {
+    return context.topology().origins().get(shard).stream().allMatch(context.network()::isRefusing);
+  }
+
+  /** A restored shard outranks its former replicas only once it serves, and may await this one. */
   private boolean hasMajorityAnswered(int shard, long sinceNanos) {
-    List<Replica> replicas = context.topology().replicas().listSets().get(shard).listVoters();
+    ReplicaDirectory directory = context.topology().replicas();
+    ReplicaSet candidate = directory.findCandidate(shard);
+    return hasMajorityAnswered(directory.listSets().get(shard), sinceNanos)
+        || (candidate != null && hasMajorityAnswered(candidate, sinceNanos));
+  }
+
+  private boolean hasMajorityAnswered(ReplicaSet set, long sinceNanos) {
+    List<Replica> replicas = set.listVoters();
     return replicas.stream()
             .filter(
                 replica ->

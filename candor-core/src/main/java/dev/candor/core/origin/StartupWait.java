@@ -3,35 +3,47 @@ package dev.candor.core.origin;
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
-import dev.candor.core.node.Topology;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Delays an origin's first epoch until its peers have reported their positions.
  *
  * <p>Edges that the configuration does not name get {@code minStartupWaitNanos} to reconnect. A
  * leader that succeeds no serving one also queries the other origins and the seeds, and waits until
- * each has answered or refused the connection. Only a silent peer is left to the timeout. Both
- * durations exclude the stalls of this process, during which it could not have received an answer.
+ * each has answered or is not needed; see {@link #isExcused}. The timeout lets a region that is cut
+ * off recover from a power loss. Both durations exclude the stalls of this process, during which it
+ * could not have received an answer.
  */
 final class StartupWait {
   /** The timeout for silent peers, as a multiple of {@code minStartupWaitNanos}. */
   static final int TIMEOUT_FACTOR = 5;
 
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final long MAX_COUNTED_GAP_NANOS = 2 * POLL_INTERVAL_NANOS;
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ShardContext context;
   private final long minStartupWaitNanos;
 
-  /** A query's ID is an index here, since a seed's address may be an alias of the edge's own. */
+  /**
+   * The seeds, and then the origins. A query's ID is an index here, since a seed's address may be
+   * an alias of the edge's own.
+   */
   private final List<Address> peers = new ArrayList<>();
 
   private final BitSet pendingQueryIds = new BitSet();
+  private final BitSet answeredShards = new BitSet();
+  private final int seedCount;
+  private boolean isRemembered = true;
+  private boolean isSkipped;
+  private long directoryChangeCount = -1;
   private long lastPollNanos = Stamps.NONE;
   private long nextQueryNanos = Stamps.NONE;
   private long listeningNanos;
@@ -40,27 +52,33 @@ final class StartupWait {
   StartupWait(ShardContext context, long minStartupWaitNanos) {
     this.context = context;
     this.minStartupWaitNanos = minStartupWaitNanos;
-    Topology topology = context.topology();
-    List<Address> replicas = topology.origins().get(context.shard());
+    context.topology().seeds().stream().filter(seed -> findShard(seed) < 0).forEach(peers::add);
+    seedCount = peers.size();
+    pendingQueryIds.set(0, seedCount);
+    followDirectory();
+  }
 
-    topology.origins().forEach(peers::addAll);
-    peers.addAll(topology.seeds());
-    peers.removeAll(replicas);
-    pendingQueryIds.set(0, peers.size());
+  void setEvidence(DirectoryEvidence evidence) {
+    isRemembered = evidence == DirectoryEvidence.REMEMBERED;
   }
 
   boolean isFinished() {
     return listeningNanos >= minStartupWaitNanos
-        && (pendingQueryIds.isEmpty() || queryingNanos >= TIMEOUT_FACTOR * minStartupWaitNanos);
+        && (isSkipped
+            || pendingQueryIds.isEmpty()
+            || queryingNanos >= TIMEOUT_FACTOR * minStartupWaitNanos);
   }
 
   /** Ends the queries, because another replica has made them. */
   void skipQueries() {
-    pendingQueryIds.clear();
+    isSkipped = true;
   }
 
   void recordAnswer(int queryId) {
     pendingQueryIds.clear(queryId);
+    if (queryId >= seedCount && queryId < peers.size() && findShard(peers.get(queryId)) >= 0) {
+      answeredShards.set(findShard(peers.get(queryId)));
+    }
   }
 
   /**
@@ -78,9 +96,10 @@ final class StartupWait {
             : Math.min(nowNanos - lastPollNanos, MAX_COUNTED_GAP_NANOS);
     lastPollNanos = nowNanos;
     listeningNanos += elapsedNanos;
-    if (isLeading) {
+    if (isLeading && !isSkipped) {
       queryingNanos += nextQueryNanos == Stamps.NONE ? 0 : elapsedNanos;
-      queryPeers(nowNanos);
+      followDirectory();
+      queryPeers(pendingQueryIds.stream().toArray(), nowNanos);
     }
     long remainingNanos = minStartupWaitNanos - listeningNanos;
     return nowNanos
@@ -89,18 +108,55 @@ final class StartupWait {
             : POLL_INTERVAL_NANOS);
   }
 
-  private void queryPeers(long nowNanos) {
+  /** Queries every seed again if that is due, and lists those that may run but never answered. */
+  List<Address> querySeeds(long nowNanos) {
+    queryPeers(IntStream.range(0, seedCount).toArray(), nowNanos);
+    return pendingQueryIds.get(0, seedCount).stream().mapToObj(peers::get).toList();
+  }
+
+  /** Adds the origins that an announcement has named since the last call. */
+  private void followDirectory() {
+    long changeCount = context.topology().replicas().getChangeCount();
+    if (changeCount != directoryChangeCount) {
+      directoryChangeCount = changeCount;
+      Set<Address> knownPeers = new HashSet<>(peers);
+      for (List<Address> replicas : context.topology().origins()) {
+        for (Address origin : replicas) {
+          if (findShard(origin) != context.shard() && knownPeers.add(origin)) {
+            pendingQueryIds.set(peers.size());
+            peers.add(origin);
+          }
+        }
+      }
+    }
+  }
+
+  private void queryPeers(int[] queryIds, long nowNanos) {
     boolean isQueryDue = nowNanos >= nextQueryNanos;
     if (isQueryDue) {
       nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
     }
-    for (int queryId : pendingQueryIds.stream().toArray()) {
+    for (int queryId : queryIds) {
       Address peer = peers.get(queryId);
-      if (context.network().isRefusing(peer)) {
+      if (isExcused(peer)) {
         pendingQueryIds.clear(queryId);
       } else if (isQueryDue) {
         context.network().send(peer, new BroadcastMessage.PositionQuery(context.shard(), queryId));
       }
     }
+  }
+
+  /**
+   * A stopped edge has forgotten its positions. A stopped origin has stored them, and after a power
+   * loss it is about to start, so it is needed unless another source has the same knowledge.
+   */
+  private boolean isExcused(Address peer) {
+    int shard = findShard(peer);
+    return context.network().isRefusing(peer)
+        && (shard < 0 || isRemembered || answeredShards.get(shard));
+  }
+
+  private int findShard(Address address) {
+    return context.topology().replicas().findShard(address);
   }
 }

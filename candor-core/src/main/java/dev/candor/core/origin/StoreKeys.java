@@ -201,6 +201,11 @@ public final class StoreKeys {
     return createKey('m', 20);
   }
 
+  /** Maps to the last {@link EpochStart.Plan#historyId} that was confirmed. */
+  static byte[] forConfirmedHistory() {
+    return createKey('m', 40);
+  }
+
   /** Maps to the list of the Raft log's branches. */
   public static byte[] forBranchList() {
     return createKey('m', 21);

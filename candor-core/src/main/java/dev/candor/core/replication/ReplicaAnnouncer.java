@@ -16,6 +16,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +158,10 @@ public final class ReplicaAnnouncer {
 
   private List<Address> listReceivers() {
     return Stream.concat(
-            topology.origins().stream().flatMap(List::stream), topology.seeds().stream())
+            IntStream.range(0, topology.shardCount())
+                .mapToObj(topology.replicas()::listContacts)
+                .flatMap(List::stream),
+            topology.seeds().stream())
         .toList();
   }
 }

@@ -68,7 +68,8 @@ class EpochStartTest {
   private EpochChain beginChain(long clockTick) {
     long epoch = Lineage.createEpoch(random, 0);
     var plan =
-        new EpochStart.Plan(0, 1, epoch, clockTick, Position.NONE, 0, Position.NONE, true, epoch);
+        new EpochStart.Plan(
+            0, 1, epoch, clockTick, Position.NONE, 0, Position.NONE, true, epoch, 0, false);
     Mutations mutations = new Mutations();
     EpochStart start =
         EpochStart.build(

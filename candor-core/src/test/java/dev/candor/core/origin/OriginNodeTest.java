@@ -8,6 +8,7 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.HistoryIds;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
@@ -48,6 +49,7 @@ class OriginNodeTest {
   private static final Peer EDGE = new Peer("edge", Role.EDGE, "r", new Address("edge", 9), 9);
 
   private static final Address SEED_ALIAS = new Address("seed", 9);
+  private static final long WALL_MILLIS = 1_800_000_000_000L;
   private static final int SILENCE_TIMEOUT_MILLIS = 500;
 
   private final OriginNode[] nodes = new OriginNode[2];
@@ -61,6 +63,8 @@ class OriginNodeTest {
   private final List<Message> seedMessages = new ArrayList<>();
   private long nowNanos;
   private long wallOffsetMillis;
+  private long historyId;
+  private DirectoryEvidence evidence = DirectoryEvidence.REMEMBERED;
 
   @BeforeEach
   void startOrigins() {
@@ -708,6 +712,212 @@ class OriginNodeTest {
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
   }
 
+  @Test
+  void rebootWaitsForAShardThatStillRefusesConnections() {
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    advanceMillis(1_100);
+    isPartitioned = true;
+    isRefusing = true;
+    evidence = DirectoryEvidence.UNKNOWN;
+    start(0, oldDisk);
+    assertNotServingForMillis(300);
+    isPartitioned = false;
+    assertNotServingForMillis(300);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void powerLossInACutOffRegionNeedsNoOperator(boolean refusesConnections) {
+    write(0);
+    topology = new Topology(TOPOLOGY.origins(), List.of(SEED_ALIAS), TOPOLOGY.placement());
+    isPartitioned = true;
+    isRefusing = refusesConnections;
+    evidence = DirectoryEvidence.UNKNOWN;
+    start(0, storages[0].store);
+    advanceMillis(SILENCE_TIMEOUT_MILLIS + 20);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"restored, false", "restored, true", "adopted, true", "copied, false"})
+  void replacedDirectoryWaitsForASilentShardWithoutATimeout(String kind, boolean refuses) {
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    advanceMillis(1_100);
+    isPartitioned = true;
+    isRefusing = refuses;
+    switch (kind) {
+      case "restored" -> historyId = HistoryIds.markRestored(2);
+      case "adopted" -> historyId = HistoryIds.markAdopted(2);
+      default -> evidence = DirectoryEvidence.COPIED;
+    }
+
+    start(0, oldDisk);
+
+    assertNotServingForMillis(10 * SILENCE_TIMEOUT_MILLIS);
+    assertThat(nodes[0].findConfirmationObstacle()).contains("the shards [1]");
+    isPartitioned = false;
+    assertNotServingForMillis(300);
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
+  void restartBeforeTheConfirmationWaitsAgainAndOneAfterItDoesNot() {
+    historyId = HistoryIds.markRestored(2);
+    isPartitioned = true;
+    for (int startCount = 0; startCount < 2; startCount++) {
+      start(0, storages[0].store);
+      assertNotServingForMillis(2 * SILENCE_TIMEOUT_MILLIS);
+    }
+    isPartitioned = false;
+    advanceMillis(500);
+    Version confirmed = readVersion("/key");
+
+    isPartitioned = true;
+    start(0, storages[0].store);
+    advanceMillis(SILENCE_TIMEOUT_MILLIS + 20);
+
+    assertThat(readVersion("/key")).isEqualTo(confirmed);
+  }
+
+  @Test
+  void restoredDirectoryServesWithoutASilentSeedOnlyAfterAnAcceptance() {
+    topology = new Topology(TOPOLOGY.origins(), List.of(SEED_ALIAS), TOPOLOGY.placement());
+    historyId = HistoryIds.markRestored(2);
+    isPartitioned = true;
+    start(0, storages[0].store);
+    assertNotServingForMillis(2 * SILENCE_TIMEOUT_MILLIS);
+    assertThat(nodes[0].acceptLoss()).as("shard 1 may run").isFalse();
+    isPartitioned = false;
+    assertNotServingForMillis(2 * SILENCE_TIMEOUT_MILLIS);
+    assertThat(nodes[0].findConfirmationObstacle()).contains("the seeds [seed:9]");
+
+    assertThat(nodes[0].acceptLoss()).isTrue();
+    advanceMillis(10);
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @Test
+  void restoredDirectoryWaitsWhileItsSourceServes() {
+    Position position = nodes[0].getStatus().position();
+    historyId = HistoryIds.markRestored(2);
+    start(0, storages[0].store);
+
+    for (int count = 1; count <= 20; count++) {
+      reportSeenPosition(new Position(position.lineage(), position.tick() + count * 100L));
+      assertNotServingForMillis(100);
+    }
+
+    assertThat(nodes[0].hasServingSource()).isTrue();
+    advanceMillis(200);
+    assertThat(nodes[0].hasServingSource()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3_600_000})
+  void unwitnessedRestoreExceedsTheLostVersionsAndALateWitnessStopsIt(long clockOffsetMillis) {
+    isolateFirstShard();
+    write(0);
+    MemoryStore backup = storages[0].store.createCopy();
+    Version lost = ((Written) write(0)).version();
+    Position seenPosition = nodes[0].getStatus().position();
+
+    historyId = HistoryIds.markRestored(2);
+    wallOffsetMillis = clockOffsetMillis;
+    start(0, backup);
+    advanceMillis(200);
+
+    assertThat(readVersion("/key")).isGreaterThan(lost);
+    assertThat(readVersion("/absent")).isGreaterThan(lost);
+    assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+    assertThat(write(0, readVersion("/absent"))).isInstanceOf(Written.class);
+    reportSeenPosition(seenPosition);
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+  }
+
+  @Test
+  void restoreInvalidatesTheVersionsThatItRaises() {
+    isolateFirstShard();
+    write(0);
+    advanceMillis(100);
+    long edgeTick = nodes[0].getStatus().position().tick();
+
+    historyId = HistoryIds.markRestored(2);
+    restartWithClockOffset(storages[0].store, 0);
+
+    assertThat(ChangeIndex.loadChangedIds(storages[0].store.openSnapshot(), edgeTick).cardinality())
+        .isEqualTo(StoreKeys.FIRST_KEY_ID + 1);
+  }
+
+  @Test
+  void adoptedDirectoryKeepsItsVersions() {
+    Version saved = ((Written) write(0)).version();
+
+    historyId = HistoryIds.markAdopted(2);
+    start(0, storages[0].store);
+    advanceMillis(500);
+
+    assertThat(readVersion("/key")).isEqualTo(saved);
+  }
+
+  @Test
+  void secondInitializationExceedsTheLostVersions() {
+    isolateFirstShard();
+    restartWithClockOffset(storages[0].store, WALL_MILLIS);
+    advanceMillis(1_000);
+    Version lost = ((Written) write(0)).version();
+
+    historyId = 2;
+    restartWithClockOffset(new MemoryStore(), WALL_MILLIS);
+
+    assertThat(readVersion("/key")).isGreaterThan(lost);
+    assertThat(write(0, lost)).isEqualTo(new Refused(Cause.LOST_VERSION));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The lost history applied the same rule twice to the same store and witness",
+      withExceptions = AssertionError.class)
+  void acceptedLossExceedsTwoAcceptedLossesThatNoWitnessSaw() {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    write(0);
+    Position seenPosition = nodes[0].getStatus().position();
+    acceptLossOn(oldDisk.createCopy(), acceptLossOn(oldDisk.createCopy(), seenPosition));
+    Version lost = readVersion("/key");
+
+    acceptLossOn(oldDisk, seenPosition);
+
+    assertThat(readVersion("/key")).isGreaterThan(lost);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Shard 1 receives the same messages as if shard 0 had kept the write",
+      withExceptions = AssertionError.class)
+  void unreachableShardsLostVersionIsRefusedAsADependency() {
+    MemoryStore oldDisk = storages[0].store.createCopy();
+    Version lost = ((Written) write(0)).version();
+    isPartitioned = true;
+    start(0, oldDisk);
+    advanceMillis(1_000);
+
+    assertThat(write(1, lost)).isInstanceOf(Refused.class);
+  }
+
+  /** Restarts shard 0 as the only shard, which no other origin witnesses. */
+  private void isolateFirstShard() {
+    topology = new Topology(TOPOLOGY.origins().subList(0, 1), List.of(), TOPOLOGY.placement());
+    isPartitioned = true;
+    restartWithClockOffset(storages[0].store, 0);
+  }
+
   private void assertNotServingForMillis(int millis) {
     for (int count = 0; count < millis; count++) {
       advanceMillis(1);
@@ -785,6 +995,7 @@ class OriginNodeTest {
         new OriginSettings(
             shard, 0, 10, 1_000_000 + wallOffsetMillis + shard * 60_000L, 100_000_000);
     nodes[shard] = new OriginNode(self, settings, topology, network, (_, _, _, _, _) -> {}, random);
+    nodes[shard].setHistory(() -> historyId, evidence);
     storages[shard] = new ManualStorage(store);
     nodes[shard].startLeading(storages[shard], StampAuthority.SINGLE_COPY);
   }

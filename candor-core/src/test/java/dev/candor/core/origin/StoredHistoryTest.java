@@ -124,7 +124,17 @@ class StoredHistoryTest {
     long epoch = Lineage.createEpoch(random, 0);
     var plan =
         new EpochStart.Plan(
-            0, 1, epoch, clockTick, Position.NONE, acceptedLossId, Position.NONE, true, 1);
+            0,
+            1,
+            epoch,
+            clockTick,
+            Position.NONE,
+            acceptedLossId,
+            Position.NONE,
+            true,
+            1,
+            0,
+            false);
     Mutations mutations = new Mutations();
     EpochStart.build(
         plan, new TickClock(new OriginSettings(0, 0, 10, 0, 0)), target.openSnapshot(), mutations);

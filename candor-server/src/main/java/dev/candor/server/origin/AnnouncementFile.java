@@ -6,26 +6,21 @@ import dev.candor.core.wire.WireWriter;
 import dev.candor.server.config.ClusterId;
 import dev.candor.server.store.DataDirectory;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the announcements in an origin's {@link ReplicaDirectory}, so that shards find each other
  * after every node has restarted with old settings. The file is no part of a backup.
  */
 final class AnnouncementFile implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AnnouncementFile.class);
   private static final String FILE_NAME = "announced-replicas";
   private static final long SAVE_INTERVAL_MILLIS = 1_000;
 
-  private final DataDirectory directory;
+  private final PeerStateFile file;
   private final String prefix;
   private final ReplicaDirectory replicas;
   private final ScheduledExecutorService thread =
@@ -36,19 +31,19 @@ final class AnnouncementFile implements AutoCloseable {
   /** Adds the stored announcements to {@code replicas}, unless they are another cluster's. */
   AnnouncementFile(DataDirectory directory, ClusterId clusterId, ReplicaDirectory replicas)
       throws IOException {
-    this.directory = directory;
+    file = new PeerStateFile(directory, FILE_NAME);
     this.replicas = replicas;
     prefix = clusterId.text() + " ";
-    Path file = directory.resolve(FILE_NAME);
-    String text =
-        Files.exists(file)
-            ? DataDirectory.removeChecksum(
-                Files.readString(file, StandardCharsets.ISO_8859_1).strip())
-            : null;
+    String stored = file.readText();
+    String text = stored == null ? null : DataDirectory.removeChecksum(stored.strip());
     if (text != null && text.startsWith(prefix)) {
       new WireReader(HexFormat.of().parseHex(text.substring(prefix.length())))
           .readList(ReplicaDirectory.Announcement::decode)
           .forEach(replicas::addAnnouncement);
+    }
+    if (stored != null && text == null) {
+      file.reportProblem(
+          "is damaged, so this origin looks for the other shards at the addresses in 'shards' until a peer announces replicas. Update 'shards', delete the file and restart");
     }
     savedChangeCount = replicas.getChangeCount();
     var _ =
@@ -57,6 +52,10 @@ final class AnnouncementFile implements AutoCloseable {
             SAVE_INTERVAL_MILLIS,
             SAVE_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
+  }
+
+  @Nullable String findProblem() {
+    return file.findProblem();
   }
 
   @Override
@@ -72,14 +71,9 @@ final class AnnouncementFile implements AutoCloseable {
     }
     WireWriter writer = new WireWriter();
     writer.writeList(replicas.listAnnouncements(), ReplicaDirectory.Announcement::encode);
-    try {
-      directory.writeFile(
-          FILE_NAME,
-          DataDirectory.addChecksum(prefix + HexFormat.of().formatHex(writer.toByteArray()))
-              + "\n");
+    String text = prefix + HexFormat.of().formatHex(writer.toByteArray());
+    if (file.writeText(DataDirectory.addChecksum(text) + "\n")) {
       savedChangeCount = changeCount;
-    } catch (IOException e) {
-      LOGGER.debug("The shards' replicas were not stored", e);
     }
   }
 }

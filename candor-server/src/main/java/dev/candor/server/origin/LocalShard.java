@@ -75,6 +75,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
   private volatile @Nullable FormerOwnerCheck formerOwners;
   private volatile OriginStatus status;
 
+  private volatile @Nullable String confirmationObstacle;
+  private volatile boolean hasServingSource;
   private volatile long nextTick;
   private volatile @Nullable EpochChain chain;
 
@@ -380,11 +382,20 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     return context.transport().submit(node::querySilentShards);
   }
 
-  /** Explains lost writes that the shard's later replicas may still hold, or returns null. */
+  /** Explains lost writes that the shard's other origins may still hold, or returns null. */
   @Nullable String findOutdatedReplicas() {
+    if (hasServingSource) {
+      return "this directory was restored or adopted, but its peers see the shard's former origins serve. Stop this origin, or all of those";
+    }
     return hasLostWrites() && announcer.hasOutdatedSet()
         ? "this directory is from before a change of the shard's replicas, which may still run and hold the writes that it lacks. Start this origin on an empty directory, with the current 'shards'. If no replica is left, run 'candor store adopt --reset-replicas' on this one"
         : null;
+  }
+
+  /** Explains what a restored, adopted or copied directory waits for, or returns null. */
+  @Nullable String findMissingWitnesses() {
+    String obstacle = confirmationObstacle;
+    return obstacle == null ? null : problems.describeMissingWitnesses(obstacle);
   }
 
   boolean hasLostWrites() {
@@ -447,6 +458,10 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
     if (failure != null && status.rollback() == null) {
       return Problem.createRefusal(
           "store_failed", "shard " + getShard() + " cannot answer, because " + failure);
+    }
+    String missingWitnesses = findMissingWitnesses();
+    if (missingWitnesses != null) {
+      return Problem.createRefusal("starting", missingWitnesses);
     }
     String loss = store.findLoss();
     return loss == null
@@ -534,6 +549,12 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
       }
     }
     status = current;
+    String obstacle = node.findConfirmationObstacle();
+    if (obstacle != null && !obstacle.equals(confirmationObstacle)) {
+      LOGGER.info("Not serving yet, because {}", problems.describeMissingWitnesses(obstacle));
+    }
+    confirmationObstacle = obstacle;
+    hasServingSource = status.state() != OriginStatus.State.FOLLOWING && node.hasServingSource();
     store.setServiceState(
         switch (current.state()) {
           case SERVING -> ShardStore.ServiceState.SERVING;

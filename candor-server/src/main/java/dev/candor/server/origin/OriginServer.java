@@ -4,6 +4,7 @@ import dev.candor.core.fill.FillObserver;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.StateMachine;
+import dev.candor.core.origin.DirectoryEvidence;
 import dev.candor.core.origin.KeyOwnership;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.origin.OriginSettings;
@@ -26,6 +27,7 @@ import dev.candor.server.postgres.PostgresSource;
 import dev.candor.server.replication.OriginStore;
 import dev.candor.server.replication.ReplicaGroup;
 import dev.candor.server.replication.ShardMembers;
+import dev.candor.server.replication.SingleCopyMemory;
 import dev.candor.server.status.MeshStatus;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.ShardStore;
@@ -56,12 +58,15 @@ public final class OriginServer implements ManagedNode {
   private final StoreAdmin storeAdmin;
   private final ClusterId clusterId;
   private final StoreBootstrap bootstrap;
+  private final AnnouncementFile announcements;
+  private final SeenPositionFile seenPositions;
   private final AdmissionGate admissionGate;
   private final PlacementGate placementGate;
   private final FollowerSettingsCheck settingsCheck;
 
   private final Executor meshExecutor;
   private @Nullable JsonLinesFile fillLogFile;
+  private boolean isCopyUnconfirmed;
 
   private OriginServer(NodeContext context, ResourceStack resources) throws IOException {
     this.resources = resources;
@@ -70,7 +75,8 @@ public final class OriginServer implements ManagedNode {
     DataDirectory directory = resources.push(DataDirectory.lock(config.origin().dataDir()));
     clusterId = config.requireClusterId();
     bootstrap = StoreBootstrap.open(directory, config);
-    resources.push(new AnnouncementFile(directory, clusterId, context.topology().replicas()));
+    announcements =
+        resources.push(new AnnouncementFile(directory, clusterId, context.topology().replicas()));
     ShardMembers members =
         new ShardMembers(config, bootstrap.getIdentity(), context.topology().replicas());
     OriginMetrics metrics = new OriginMetrics(context.metrics(), config.region());
@@ -97,8 +103,10 @@ public final class OriginServer implements ManagedNode {
     replicaAdmin = new ReplicaAdmin(config, store, members);
     node.setReplicaIndexSource(() -> Math.max(0, members.getOwnIndex()));
     node.setAcceptedLossIds(store::getAcceptedLossId);
-    node.setHistoryCheck(bootstrap.getIdentity()::hasHistory);
-    resources.push(new SeenPositionFile(directory, clusterId, node, context.transport()));
+    node.setHistory(bootstrap.getIdentity()::getHistoryId, loadHostMemory(context));
+    seenPositions = resources.push(new SeenPositionFile(directory, context, node));
+    node.setWitnessCheck(
+        shard -> bootstrap.getIdentity().hasHistory() && !seenPositions.hasForgotten(shard));
 
     StorageThreads threads = resources.push(new StorageThreads(context.transport()));
     PostgresSource source =
@@ -135,7 +143,8 @@ public final class OriginServer implements ManagedNode {
     }
     placementGate = new PlacementGate(context, threads, localShard, node);
     admissionGate = new AdmissionGate(context, bootstrap, members, placementGate);
-    localShard.setPollAction(admissionGate::checkMembers);
+    isCopyUnconfirmed = bootstrap.isCopied();
+    localShard.setPollAction(this::checkDirectory);
     store.setHandoverAction(localShard::handOverLeadership);
     settingsCheck =
         resources.push(
@@ -239,6 +248,7 @@ public final class OriginServer implements ManagedNode {
       problem = problem == null ? source.findProblem() : problem;
     }
     problem = problem == null ? settingsCheck.getConflict() : problem;
+    problem = problem == null ? localShard.findMissingWitnesses() : problem;
     Problem conflict = findConflict();
     problem = conflict == null ? problem : conflict.detail();
     problem =
@@ -247,6 +257,8 @@ public final class OriginServer implements ManagedNode {
         Optional.ofNullable(localShard.findOutdatedReplicas())
             .or(store::findHistoryConflict)
             .orElse(problem);
+    problem = problem == null ? seenPositions.findProblem() : problem;
+    problem = problem == null ? announcements.findProblem() : problem;
     details.put("cluster_id", clusterId.text());
     details.put("history_id", "%016x".formatted(bootstrap.getIdentity().getHistoryId()));
     if (problem != null) {
@@ -278,6 +290,32 @@ public final class OriginServer implements ManagedNode {
   /** A loss that prevents an election is a rollback too, although no leader has found it. */
   private OriginStatus.State getReportedState(OriginStatus status) {
     return store.findLoss() == null ? status.state() : OriginStatus.State.ROLLED_BACK;
+  }
+
+  /** Makes a single copy's host a witness of its writes. A replica's log has its own record. */
+  private DirectoryEvidence loadHostMemory(NodeContext context) {
+    boolean isRemembered;
+    if (store.isReplicated()) {
+      isRemembered = store.hasRememberedLog();
+    } else {
+      var memory = new SingleCopyMemory(context.config(), bootstrap.getIdentity().getHistoryId());
+      isRemembered = memory.getPosition().isKnown();
+      node.restoreOwnPosition(
+          "this host's replication.memory_dir", memory.getPosition(), context.clock().readNanos());
+      node.setSealListener(memory::recordDelta);
+    }
+    if (isRemembered) {
+      return DirectoryEvidence.REMEMBERED;
+    }
+    return bootstrap.isCopied() ? DirectoryEvidence.COPIED : DirectoryEvidence.UNKNOWN;
+  }
+
+  private void checkDirectory() {
+    admissionGate.checkMembers();
+    if (isCopyUnconfirmed && !node.isColdStart()) {
+      isCopyUnconfirmed = false;
+      bootstrap.saveLockCreation();
+    }
   }
 
   private @Nullable Problem findConflict() {

@@ -6,19 +6,19 @@ import dev.candor.core.delta.Lineage;
 import dev.candor.core.origin.OriginNode;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import dev.candor.server.admin.NodeContext;
 import dev.candor.server.config.ClusterId;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.transport.MeshTransport;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
  */
 final class SeenPositionFile implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SeenPositionFile.class);
-  private static final String FILE_NAME = "seen-positions";
   private static final long SAVE_INTERVAL_MILLIS = 1_000;
 
-  private final DataDirectory directory;
+  private final PeerStateFile file;
+  private final int ownShard;
   private final ClusterId clusterId;
   private final OriginNode node;
   private final MeshTransport transport;
@@ -39,28 +39,41 @@ final class SeenPositionFile implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("seen-positions").daemon().factory());
   private List<Lineage> savedLineages;
+  private volatile boolean isDamaged;
 
-  /** Passes the stored positions to {@code node}. Must precede the start of {@code transport}. */
-  SeenPositionFile(
-      DataDirectory directory, ClusterId clusterId, OriginNode node, MeshTransport transport)
+  /** Passes the stored positions to {@code node}. Must precede the start of the transport. */
+  SeenPositionFile(DataDirectory directory, NodeContext context, OriginNode node)
       throws IOException {
-    this.directory = directory;
-    this.clusterId = clusterId;
+    clusterId = context.config().requireClusterId();
+    ownShard = context.config().origin().shard();
     this.node = node;
-    this.transport = transport;
-    Path file = directory.resolve(FILE_NAME);
-    List<String> lines =
-        Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
+    transport = context.transport();
+    file = new PeerStateFile(directory, DataDirectory.SEEN_POSITIONS_FILE);
+    String text = file.readText();
+    List<String> lines = text == null ? List.of() : text.lines().toList();
     if (lines.size() == 2
         && StoreMigration.parsePositionChecksums(lines.getFirst())
             .contains(computeChecksum(lines.getLast()))) {
       node.restoreSeenPositions(
           new WireReader(HexFormat.of().parseHex(lines.getLast())).readList(Position::decode));
+    } else if (text != null) {
+      isDamaged = true;
+      file.reportProblem(
+          "is damaged, so this origin cannot confirm another shard's directory until it has seen that shard serve. To do without its positions, delete the file and restart");
     }
     savedLineages = listLineages(node.listSeenPositions());
     var _ =
         thread.scheduleWithFixedDelay(
             this::savePositions, SAVE_INTERVAL_MILLIS, SAVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns whether damage has removed the position of {@code shard}. Runs on the mesh thread. */
+  boolean hasForgotten(int shard) {
+    return isDamaged && !node.listSeenPositions().get(shard).isKnown();
+  }
+
+  @Nullable String findProblem() {
+    return file.findProblem();
   }
 
   @Override
@@ -76,17 +89,25 @@ final class SeenPositionFile implements AutoCloseable {
   private void savePositions() {
     try {
       List<Position> positions = transport.submit(_ -> node.listSeenPositions()).get();
-      if (!listLineages(positions).equals(savedLineages)) {
+      // A damaged file stays until it can be replaced whole, so that a restart finds it again.
+      boolean isDue =
+          isDamaged
+              ? IntStream.range(0, positions.size())
+                  .allMatch(shard -> shard == ownShard || positions.get(shard).isKnown())
+              : !listLineages(positions).equals(savedLineages);
+      if (isDue) {
         WireWriter writer = new WireWriter();
         writer.writeList(positions, Position::encode);
         String content = HexFormat.of().formatHex(writer.toByteArray());
-        directory.writeFile(FILE_NAME, computeChecksum(content) + "\n" + content + "\n");
-        savedLineages = listLineages(positions);
+        if (file.writeText(computeChecksum(content) + "\n" + content + "\n")) {
+          savedLineages = listLineages(positions);
+          isDamaged = false;
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (IOException | ExecutionException | RuntimeException e) {
-      LOGGER.debug("The other shards' positions were not stored", e);
+    } catch (ExecutionException | RuntimeException e) {
+      LOGGER.debug("The transport has stopped, and reports no positions", e);
     }
   }
 

@@ -85,6 +85,12 @@ final class ShardProblems {
         "the write may or may not take effect: " + reason);
   }
 
+  String describeMissingWitnesses(String obstacle) {
+    return ("the data directory of shard %d was restored, adopted or copied, and %s. To serve"
+            + " without a seed or a stopped shard, run: candor store accept-loss %s")
+        .formatted(shard, obstacle, config.formatAdminFlags());
+  }
+
   String describeRollback(OriginStatus.Rollback rollback) {
     long seenCount = rollback.seenPosition().lineage().writeCount();
     long missingCount = seenCount - rollback.storedWriteCount();

@@ -124,7 +124,10 @@ public final class StoreAdmin implements AutoCloseable {
     if (outdated != null) {
       return new Problem(HttpResponseStatus.CONFLICT, "replica_conflict", outdated).toResponse();
     }
-    List<Integer> silentShards = localShard.hasLostWrites() ? awaitOtherShards() : List.of();
+    List<Integer> silentShards =
+        localShard.hasLostWrites() || localShard.findMissingWitnesses() != null
+            ? awaitOtherShards()
+            : List.of();
     if (!silentShards.isEmpty()) {
       String detail =
           "the shards %s have not reported their positions, and may have seen later versions of shard %d; start most replicas of each, and run the command again"
@@ -132,6 +135,9 @@ public final class StoreAdmin implements AutoCloseable {
       return Problem.createRefusal("shard_unreachable", detail).toResponse();
     }
     if (!localShard.acceptLoss().join()) {
+      if (localShard.findMissingWitnesses() != null) {
+        return localShard.describeUnavailability().toResponse();
+      }
       String state = Meters.formatLabel(localShard.getStatus().state());
       String detail = "this replica is " + state + " and has detected no lost writes";
       return new Problem(HttpResponseStatus.CONFLICT, "not_rolled_back", detail).toResponse();

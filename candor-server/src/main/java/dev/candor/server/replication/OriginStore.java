@@ -74,6 +74,12 @@ public final class OriginStore implements ShardStore {
     return current instanceof ReplicatedStore;
   }
 
+  /** Returns whether this replica's host has kept the end of its log from an earlier run. */
+  public boolean hasRememberedLog() {
+    VolatileReplicaState memory = Objects.requireNonNull(group).memory();
+    return memory.hasHistory(members.getSet().historyId()) && memory.getBounds() != null;
+  }
+
   /** Sets what runs once the store is a started replica. Must precede {@link #start}. */
   public void setReplicationListener(Runnable action) {
     replicationListener = action;

@@ -75,6 +75,7 @@ final class RaftReplica implements AutoCloseable {
 
   private final long recoverAloneNanos;
   private long directoryChangeCount;
+  private ReplicaSet followedSet;
 
   /** True from a recovery without reports until this replica leads. */
   private boolean isRecoveredAlone;
@@ -134,6 +135,7 @@ final class RaftReplica implements AutoCloseable {
                 links, gate, electionTimer, stateMachine, transport, lag, fitness),
             clock);
     directoryChangeCount = group.members().getDirectory().getChangeCount();
+    followedSet = group.members().getSet();
     preference =
         new LeaderPreference(
             listVotersByShard(),
@@ -342,8 +344,10 @@ final class RaftReplica implements AutoCloseable {
     isRecoveredAlone &= getLeadingTerm() == 0;
     ShardMembers.View view = group.members().getView();
     long changeCount = group.members().getDirectory().getChangeCount();
-    if (changeCount != directoryChangeCount) {
+    // The announcement of a set can arrive before this replica has joined its history.
+    if (changeCount != directoryChangeCount || !view.set().equals(followedSet)) {
       directoryChangeCount = changeCount;
+      followedSet = view.set();
       preference.setVoters(listVotersByShard());
       prober.startThreads();
     }
@@ -368,6 +372,9 @@ final class RaftReplica implements AutoCloseable {
     }
     details.put("term", division.getInfo().getCurrentTerm());
     details.put("applied_index", stateMachine.getLastAppliedTermIndex().getIndex());
+    TermIndex lastEntry = stateMachine.getBounds().lastEntry();
+    // The fixed widths make the order of the texts that of the logs in an election.
+    details.put("log_position", "%019d:%019d".formatted(lastEntry.getTerm(), lastEntry.getIndex()));
     List<BranchList.Branch> branches = forks.getList().branches();
     if (!branches.isEmpty()) {
       details.put("branch_id", "%016x".formatted(branches.getLast().id()));

@@ -76,7 +76,9 @@ final class VolatileReplicaState {
       return open(file);
     } catch (IOException e) {
       LOGGER.warn(
-          "Each restart of this replica will need the others, without {}: {}", file, e.toString());
+          "Each restart of this origin will count as a reboot of its host, without {}: {}",
+          file,
+          e.toString());
       return new VolatileReplicaState(MemorySegment.ofArray(new long[SLOT_COUNT]));
     }
   }
@@ -161,8 +163,12 @@ final class VolatileReplicaState {
     return getSlot(SET_VERSION_SLOT);
   }
 
+  boolean hasHistory(long historyId) {
+    return getSlot(HISTORY_SLOT) == historyId;
+  }
+
   boolean hasStoredSet(long historyId) {
-    return getSlot(HISTORY_SLOT) == historyId && getSetVersion() > 0;
+    return hasHistory(historyId) && getSetVersion() > 0;
   }
 
   void raiseSetVersion(long version) {
@@ -225,10 +231,12 @@ final class VolatileReplicaState {
         getSlot(WRITE_TICK_SLOT));
   }
 
-  /** A crash in between leaves an unknown position. */
+  /** A crash in between leaves an unknown position, or within one epoch the previous tick. */
   void setLastWrite(Position position) {
     if (!position.equals(getLastWrite())) {
-      setSlot(WRITE_TICK_SLOT, 0);
+      if (position.lineage().epoch() != getSlot(WRITE_EPOCH_SLOT)) {
+        setSlot(WRITE_TICK_SLOT, 0);
+      }
       setSlot(WRITE_INCARNATION_SLOT, position.lineage().incarnation());
       setSlot(WRITE_EPOCH_SLOT, position.lineage().epoch());
       setSlot(WRITE_COUNT_SLOT, position.lineage().writeCount());

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -15,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** The locked data directory of one replica. */
 public final class DataDirectory implements AutoCloseable {
   public static final String IDENTITY_FILE = "shard.properties";
+  public static final String SEEN_POSITIONS_FILE = "seen-positions";
   public static final String STORE_DIRECTORY = "store";
   public static final String RAFT_DIRECTORY = "raft";
   public static final String DISCARDED_RAFT_DIRECTORY = "raft.tmp";
+
+  private static final String LOCK_FILE = "lock";
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -37,7 +41,7 @@ public final class DataDirectory implements AutoCloseable {
           root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       channel =
           FileChannel.open(
-              root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+              root.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     } catch (IOException e) {
       throw new IOException(
           "cannot write to the data directory %s as the user %s, who must own it: %s"
@@ -77,6 +81,13 @@ public final class DataDirectory implements AutoCloseable {
 
   public Path getRoot() {
     return root;
+  }
+
+  /** Returns the lock file's birth time, or its modification time on a file system without. */
+  long readLockCreationMillis() throws IOException {
+    return Files.readAttributes(resolve(LOCK_FILE), BasicFileAttributes.class)
+        .creationTime()
+        .toMillis();
   }
 
   boolean hasStore() {

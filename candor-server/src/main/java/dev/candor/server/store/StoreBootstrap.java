@@ -1,18 +1,23 @@
 package dev.candor.server.store;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.candor.core.node.HistoryIds;
 import dev.candor.core.node.ReplicaSet;
 import dev.candor.server.config.ClusterId;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.StoreIdentity.Field;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares an origin's data directory with its settings (journal/identity.md). Thread-safe.
@@ -22,9 +27,12 @@ import org.jspecify.annotations.Nullable;
  * decides with {@link #initialize} or {@link #adopt}.
  */
 public final class StoreBootstrap {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreBootstrap.class);
+
   private final NodeConfig config;
   private final StoreIdentity identity;
   private final String origins;
+  private String lockCreatedMillis = "";
 
   private StoreBootstrap(NodeConfig config, StoreIdentity identity) {
     this.config = config;
@@ -53,12 +61,16 @@ public final class StoreBootstrap {
           !bootstrap.hasMoved(),
           "last ran at %s, but 'shards' lists only other addresses for its shard. If the shard has moved, run 'candor store adopt' with this origin's flags. A copy that runs beside its source needs its own cluster_id"
               .formatted(bootstrap.listOwnShard(bootstrap.getStoredOrigins())));
-      bootstrap.identity.saveFields(Map.of());
+      bootstrap.identity.saveFields(Map.of(Field.ADOPTED_FROM, ""));
     } else {
       bootstrap.require(
           !bootstrap.isSingleCopy() || config.origin().join(),
           "holds no shard. Mount its disk, or run 'candor store restore'. To join a running shard, pass --join. For a new shard, run 'candor store init' with this origin's flags");
       bootstrap.saveNewIdentity();
+    }
+    bootstrap.lockCreatedMillis = Long.toString(directory.readLockCreationMillis());
+    if (!bootstrap.isCopied()) {
+      bootstrap.saveLockCreation();
     }
     return bootstrap;
   }
@@ -100,7 +112,8 @@ public final class StoreBootstrap {
 
   /**
    * Like {@link #adopt}, and replaces the shard's replicas with those of {@code config}, without a
-   * majority. The history ID changes, so that the former replicas refuse the directory.
+   * majority. The history ID changes, so that the former replicas refuse the directory. Survivors
+   * that are reset to one list get one ID, and their election selects the longest log.
    */
   public static void resetReplicas(NodeConfig config, @Nullable ClusterId formerId)
       throws IOException {
@@ -118,14 +131,24 @@ public final class StoreBootstrap {
       boolean changesCluster = storedId != null && !storedId.equals(clusterId);
       if (changesCluster) {
         bootstrap.requireClusterId(formerId == null ? clusterId : formerId);
+        Files.deleteIfExists(directory.resolve(DataDirectory.SEEN_POSITIONS_FILE));
       }
       long historyId = identity.getHistoryId();
+      // A repeated command must yield the ID that the other replicas got from one.
+      String sourceId = identity.findField(Field.ADOPTED_FROM);
       ReplicaSet replicas = identity.findReplicas();
       ReplicaSet configured = config.toReplicaSet(config.origin().shard());
 
-      if (historyId == 0 || changesCluster || resetsReplicas || bootstrap.hasMoved()) {
+      boolean leavesSource = changesCluster || bootstrap.hasMoved();
+      if (historyId == 0 || leavesSource || resetsReplicas) {
+        sourceId = Objects.requireNonNullElse(sourceId, StoreIdentity.formatId(historyId));
         String target = clusterId + " " + bootstrap.listOwnShard(bootstrap.origins);
-        historyId = Hashing.komihash5_0(historyId).hashCharsToLong(target) >>> 1 | 1;
+        long seed = Long.parseUnsignedLong(sourceId, 16);
+        long hash = Hashing.komihash5_0(seed).hashCharsToLong(target) >>> 1 | 1;
+        historyId =
+            resetsReplicas || HistoryIds.isRestored(historyId)
+                ? HistoryIds.markRestored(hash)
+                : leavesSource ? HistoryIds.markAdopted(hash) : hash;
         replicas = replicas == null ? null : configured.withHistory(historyId, 1);
       }
       identity.saveFields(
@@ -138,6 +161,8 @@ public final class StoreBootstrap {
               bootstrap.origins,
               Field.REPLICAS,
               replicas == null ? "" : StoreIdentity.formatReplicas(replicas),
+              Field.ADOPTED_FROM,
+              Objects.requireNonNullElse(sourceId, ""),
               Field.UPGRADE_ID,
               ""));
     }
@@ -150,6 +175,21 @@ public final class StoreBootstrap {
 
   public StoreIdentity getIdentity() {
     return identity;
+  }
+
+  /** Returns whether the files were copied since {@link #saveLockCreation}. */
+  public boolean isCopied() {
+    String stored = identity.findField(Field.LOCK_CREATED_MILLIS);
+    return stored != null && !stored.equals(lockCreatedMillis);
+  }
+
+  /** Records that these files are the shard's own. An origin must also run on a full disk. */
+  public void saveLockCreation() {
+    try {
+      identity.saveFields(Map.of(Field.LOCK_CREATED_MILLIS, lockCreatedMillis));
+    } catch (IOException e) {
+      LOGGER.warn("The creation time of the lock file was not stored: {}", e.getMessage());
+    }
   }
 
   /** Returns whether {@code shards} differs from the list at the last confirmation. */

@@ -1,5 +1,6 @@
 package dev.candor.server.store;
 
+import dev.candor.core.node.HistoryIds;
 import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.wire.WireReader;
@@ -28,7 +29,7 @@ public final class StoreIdentity {
   enum Field {
     CLUSTER_ID,
 
-    /** Random for each initialization or restore of a shard, and the same on all its replicas. */
+    /** New for each initialization, restore or adoption, and the same on all replicas. */
     HISTORY_ID,
 
     /** The addresses in {@code shards} at the last confirmation. */
@@ -41,6 +42,10 @@ public final class StoreIdentity {
     /** Present from {@code store init} until a replica has applied its first entry. */
     IS_INITIALIZED,
 
+    /** The history ID before {@code store adopt}, until the next start. */
+    ADOPTED_FROM,
+    /** The creation time of the lock file, which a copy of the files does not keep. */
+    LOCK_CREATED_MILLIS,
     /** Present if the directory holds data of format 2, which has no history ID. */
     UPGRADE_ID;
 
@@ -112,7 +117,7 @@ public final class StoreIdentity {
 
   /** Gives {@code directory} the identity in a backup's {@code file}, with a new history ID. */
   static void restore(Path file, DataDirectory directory) throws IOException {
-    new StoreIdentity(directory.getRoot(), file).saveHistoryId(createId());
+    new StoreIdentity(directory.getRoot(), file).saveHistoryId(HistoryIds.markRestored(createId()));
   }
 
   public static long createId() {

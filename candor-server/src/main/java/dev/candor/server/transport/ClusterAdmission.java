@@ -71,7 +71,9 @@ public final class ClusterAdmission {
 
   private void updateOtherOrigins() {
     otherOrigins.clear();
-    settings.topology().origins().forEach(otherOrigins::addAll);
+    for (int shard = 0; shard < settings.topology().shardCount(); shard++) {
+      otherOrigins.addAll(settings.topology().replicas().listContacts(shard));
+    }
     otherOrigins.remove(settings.self().address());
     Collections.shuffle(otherOrigins);
     otherOrigins.sort(Comparator.comparing(this::isOwnShard));

@@ -80,7 +80,7 @@ final class PeerVerifier {
         && isCertified
         && hello.peer().role() == Role.ORIGIN
         && announcement.set().shard() == hello.claim().shard()) {
-      directory.addAnnouncement(announcement);
+      directory.addIntroduction(announcement);
     }
   }
 

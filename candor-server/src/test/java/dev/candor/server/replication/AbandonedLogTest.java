@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas forget entries without a trace, so the shard continues from an earlier one. */
 class AbandonedLogTest extends ReplicaCluster {
@@ -270,6 +271,37 @@ class AbandonedLogTest extends ReplicaCluster {
         .failFast(returning.store::isCurrent)
         .until(() -> returning.store.getDetails().toString().contains("the leader's log lacks"));
     assertThat(returning.store.openSnapshot().get(createKey(2))).hasSize(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica that is restored with its memory looks like a paused one",
+      withExceptions = AssertionError.class)
+  void writeSurvivesAReplicaThatIsRestoredWithItsMemory() throws Exception {
+    Replica leader = write(1, 10);
+    waitUntilApplied();
+    Replica restored = replicas.get((leader.index + 1) % 3);
+    Replica lagging = replicas.get((leader.index + 2) % 3);
+    isolate(lagging);
+    restored.stop();
+    Path diskCopy = copyDirectory(restored.path, root.resolve("disk-copy"));
+    Path memoryCopy = copyDirectory(restored.memoryPath, root.resolve("memory-copy"));
+    restored.start();
+    write(2, 10);
+    leader.stop();
+    restored.stop();
+
+    restored.path = diskCopy;
+    restored.reboot();
+    copyDirectory(memoryCopy, restored.memoryPath);
+    restored.start();
+    isolate(null);
+
+    try {
+      assertThat(read(2)).hasSize(10);
+    } finally {
+      leader.start();
+    }
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edge is stopped and then cut off, and its cached key is replaced before it resumes. */
 class ClockFreezeTest {
@@ -44,6 +45,14 @@ class ClockFreezeTest {
   void deltasThatQueuedDuringAFreezeYieldAtMostOneLease() {
     assertThat(readAfterFreeze(true, Stamps.LEASE_NANOS + MILLISECOND))
         .isInstanceOf(ReadResult.Refused.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No local state shows a freeze of both clocks, so the lease continues",
+      withExceptions = AssertionError.class)
+  void edgeRefusesAtOnceIfBothClocksStopped() {
+    assertThat(readAfterFreeze(true, MILLISECOND)).isInstanceOf(ReadResult.Refused.class);
   }
 
   private ReadResult readAfterFreeze(boolean stopsWallClock, long delayNanos) {
