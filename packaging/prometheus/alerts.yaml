@@ -78,7 +78,7 @@ groups:
         expr: candor_reload_failed == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} rejected its settings file, and may fail at its next start."
+          summary: "{{ $labels.instance }} has not applied its settings or a credential file, and may fail at its next start."
       - alert: CandorSettingsDiffer
         expr: >-
           count by (release) (count by (release, routes, access) (candor_edge_settings)) > 1

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,22 +60,38 @@ public final class SeparateEdge implements AutoCloseable {
   /** Also adds {@code environment} to the variables of the process. */
   public static SeparateEdge start(
       LocalCluster cluster, String settings, Map<String, String> environment) throws IOException {
-    SeparateEdge edge = new SeparateEdge(cluster, settings, environment);
+    return new SeparateEdge(cluster, settings, environment).awaitReadiness();
+  }
+
+  /** Returns as soon as the process exists. */
+  public static SeparateEdge launch(LocalCluster cluster, String settings) throws IOException {
+    return new SeparateEdge(cluster, settings, Map.of());
+  }
+
+  /** Returns whether the launcher script has replaced itself with the JVM. */
+  public boolean isJvmStarted() {
+    return process.info().command().orElse("").endsWith("/java");
+  }
+
+  public SeparateEdge awaitReadiness() {
     try {
       await()
           .atMost(Duration.ofSeconds(60))
-          .failFast(() -> assertThat(edge.isAlive()).as(edge.readLog()).isTrue())
+          .failFast(() -> assertThat(isAlive()).as(readLog()).isTrue())
           .ignoreException(UncheckedIOException.class)
-          .until(() -> edge.getAdmin("/readyz").statusCode() == 200);
-      return edge;
+          .until(() -> getAdmin("/readyz").statusCode() == 200);
+      return this;
     } catch (RuntimeException e) {
-      edge.close();
+      close();
       throw e;
     }
   }
 
   public void writeSettings(String settings) throws IOException {
-    Files.writeString(directory.resolve("candor.yaml"), settings);
+    Files.move(
+        Files.writeString(directory.resolve("next.yaml"), settings),
+        directory.resolve("candor.yaml"),
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   public int getHttpPort() {

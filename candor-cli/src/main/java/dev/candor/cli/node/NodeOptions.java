@@ -146,7 +146,17 @@ final class NodeOptions {
   @Option(names = "--override", hidden = true)
   List<Path> overrideFiles = new ArrayList<>();
 
+  private @Nullable ReloadSignal reloadSignal;
+
+  /** Reads the settings of the start. From then on, SIGHUP reads them again. */
   ConfigLoader createLoader(Role role) throws IOException {
+    if (reloadSignal == null) {
+      reloadSignal = new ReloadSignal(() -> readSources(role));
+    }
+    return readSources(role);
+  }
+
+  private ConfigLoader readSources(Role role) throws IOException {
     ConfigLoader loader =
         config.createLoader(System.getenv()).set("role", role.name(), "the command");
     for (var option :
@@ -207,7 +217,6 @@ final class NodeOptions {
       channel.startReading();
     }
     NodeConfig first = configs.getFirst();
-    ReloadSignal reloadSignal = new ReloadSignal(() -> createLoader(first.role()).load());
     boolean isLocalClusterStart = isFirstStart && linkTableFile != null;
     if (first.getWarmUp().isPositive()
         && (!isLocalClusterStart || first.admin().warmUp() != null)) {
@@ -221,7 +230,7 @@ final class NodeOptions {
       nodes.startNodes();
     }
     Foreground foreground = new Foreground(nodes::drain);
-    reloadSignal.setNodes(nodes);
+    Objects.requireNonNull(reloadSignal).setNodes(nodes);
     channel.startAnswering(nodes);
     foreground.awaitSignal();
   }

@@ -1,7 +1,11 @@
 package dev.candor.cli.node;
 
 import dev.candor.server.admin.NodeHost;
-import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.ConfigLoader;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.SymbolLookup;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -10,19 +14,25 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes SIGHUP reload a node's settings and reopen its logs. The JVM's own handler would exit. */
+/**
+ * Makes SIGHUP reload a node's settings and reopen its logs. The JVM's own handler would exit, so
+ * the launcher ignores the signal. Create this before the settings are first read, so that no
+ * change is lost.
+ */
 final class ReloadSignal {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReloadSignal.class);
+  private static final int SIGHUP = 1;
 
-  private final Callable<NodeConfig> settings;
+  private final Callable<ConfigLoader> settings;
   private @Nullable NodeHost nodes;
   private boolean isPending;
 
   /** Uses reflection, because javac's warning about {@code sun.misc} cannot be suppressed. */
-  ReloadSignal(Callable<NodeConfig> settings) {
+  ReloadSignal(Callable<ConfigLoader> settings) {
     this.settings = settings;
     Runnable action = this::reload;
     try {
+      stopIgnoringSignal();
       Class<?> signal = Class.forName("sun.misc.Signal");
       Class<?> handler = Class.forName("sun.misc.SignalHandler");
       var run =
@@ -36,8 +46,8 @@ final class ReloadSignal {
               signal.getConstructor(String.class).newInstance("HUP"),
               MethodHandleProxies.asInterfaceInstance(
                   handler, MethodHandles.dropArguments(run, 0, signal)));
-    } catch (ReflectiveOperationException e) {
-      LOGGER.warn("Cannot handle SIGHUP, so it will stop this node", e);
+    } catch (Throwable e) {
+      LOGGER.warn("Cannot handle SIGHUP, so this node cannot reload its settings", e);
     }
   }
 
@@ -47,6 +57,21 @@ final class ReloadSignal {
     if (isPending) {
       reload();
     }
+  }
+
+  /**
+   * The JVM refuses to handle an ignored SIGHUP. The default action would end the process, so a
+   * function without an effect handles it meanwhile.
+   */
+  @SuppressWarnings("restricted")
+  private static void stopIgnoringSignal() throws Throwable {
+    Linker linker = Linker.nativeLinker();
+    SymbolLookup library = linker.defaultLookup();
+    linker
+        .downcallHandle(
+            library.findOrThrow("signal"),
+            FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.ADDRESS))
+        .invokeExact(SIGHUP, library.findOrThrow("abs"));
   }
 
   private synchronized void reload() {

@@ -10,6 +10,9 @@ import dev.candor.core.wire.WireWriter;
  * @param upstreamsHash covers those addresses, which may differ between regions
  */
 public record Configuration(String release, int routesHash, int upstreamsHash, int accessHash) {
+  /** The {@code accessHash} of an edge that has failed to apply changed settings or credentials. */
+  public static final int UNAPPLIED_HASH = -1;
+
   public static String formatHash(int hash) {
     return "%08x".formatted(hash);
   }

@@ -32,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,30 +57,33 @@ public final class AccessControl implements AutoCloseable {
 
   private static final String BEARER_PREFIX = "Bearer ";
 
-  private final @Nullable JwtConfig jwt;
   private final InstantSource clock;
   private final @Nullable String cookieName;
 
   private final LocalSenders localSenders;
   private final boolean allowsAnonymous;
 
-  /** The running tables, which a reload does not change. */
-  private final @Nullable PostgresConfig postgres;
-
   private final @Nullable FileReloader<TokenSet> writeTokens;
   private final @Nullable FileReloader<TokenSet> adminTokens;
+  private final @Nullable FileReloader<JwtVerifier> verifier;
   private final int accessHash;
   private volatile RouteTable routes;
   private volatile BodyPolicy bodyPolicy;
-  private volatile @Nullable FileReloader<JwtVerifier> verifier;
+
+  /** The routes of a reload that is not applied yet. A request must pass them too. */
+  private volatile @Nullable RouteTable pendingRoutes;
+
+  /** The part of {@link #bodyPolicy} that belongs to {@link #routes}. */
+  private BodyPolicy appliedBodyPolicy;
 
   AccessControl(NodeConfig config, InstantSource clock) {
     AccessConfig access = config.access();
     routes = createTable(config.routes(), config.postgres());
     allowsAnonymous = access.allowAnonymous();
-    postgres = config.postgres();
+    PostgresConfig postgres = config.postgres();
     new CollectionRules(config.routes(), postgres).checkAccess(allowsAnonymous);
-    bodyPolicy = new BodyPolicy(config.routes(), postgres, allowsAnonymous);
+    appliedBodyPolicy = new BodyPolicy(config.routes(), postgres, allowsAnonymous);
+    bodyPolicy = appliedBodyPolicy;
     ConfigException.require(
         !allowsAnonymous || config.isLoopbackOnly(),
         "access.allow_anonymous",
@@ -91,13 +95,17 @@ public final class AccessControl implements AutoCloseable {
         "access.write_token_file",
         "is required for an origin that listens beyond loopback; create the file with `openssl rand -hex 32`");
     localSenders = new LocalSenders(config);
-    jwt = access.jwt();
+    JwtConfig jwt = access.jwt();
+    ConfigException.require(
+        jwt != null || !routes.hasPrivateRoutes,
+        "access.jwt",
+        "needs jwks_file, issuer and audience, because a route has access: jwt");
     accessHash = SettingsHashes.hashAccess(access);
     this.clock = clock;
     cookieName = jwt == null ? null : jwt.cookie();
     writeTokens = loadTokens("access.write_token_file", access.writeTokenFile());
     adminTokens = loadTokens("access.admin_token_file", access.adminTokenFile());
-    verifier = loadVerifier(config.routes());
+    verifier = jwt == null ? null : loadVerifier(jwt);
   }
 
   /**
@@ -123,22 +131,35 @@ public final class AccessControl implements AutoCloseable {
       List<RouteConfig> configs,
       @Nullable PostgresConfig reloadedPostgres,
       Consumer<Runnable> commit) {
-    new CollectionRules(configs, postgres).checkAccess(allowsAnonymous);
+    new CollectionRules(configs, reloadedPostgres).checkAccess(allowsAnonymous);
     RouteTable newRoutes = createTable(configs, reloadedPostgres);
-    FileReloader<JwtVerifier> oldVerifier = verifier;
-    FileReloader<JwtVerifier> newVerifier = loadVerifier(configs);
-    try {
-      commit.accept(
-          () -> {
-            routes = newRoutes;
-            bodyPolicy = new BodyPolicy(configs, reloadedPostgres, allowsAnonymous);
-            verifier = newVerifier;
-          });
-    } finally {
-      Stream.of(oldVerifier, newVerifier)
-          .filter(unused -> unused != null && !unused.equals(verifier))
-          .forEach(FileReloader::close);
-    }
+    ConfigException.require(
+        verifier != null || !newRoutes.hasPrivateRoutes,
+        "access.jwt",
+        "is needed for a route with access: jwt, and takes effect only with a restart");
+    BodyPolicy newPolicy = new BodyPolicy(configs, reloadedPostgres, allowsAnonymous);
+    commit.accept(
+        () -> {
+          routes = newRoutes;
+          appliedBodyPolicy = newPolicy;
+          bodyPolicy = newPolicy;
+          pendingRoutes = null;
+        });
+  }
+
+  /**
+   * Refuses what {@code configs} would refuse too, until {@link #replaceRoutes} succeeds. That
+   * permits nothing new, so reads may be checked meanwhile.
+   */
+  public void setPendingRoutes(List<RouteConfig> configs, @Nullable PostgresConfig postgres) {
+    bodyPolicy = new BodyPolicy(configs, postgres, allowsAnonymous, appliedBodyPolicy);
+    pendingRoutes = createTable(configs, postgres);
+  }
+
+  /** Returns why credential files are not in force. */
+  public Stream<String> listProblems() {
+    return Stream.of(writeTokens, adminTokens, verifier)
+        .flatMap(file -> Stream.ofNullable(file == null ? null : file.getProblem()));
   }
 
   /** Returns the policy of the present routes, which every served value must pass. */
@@ -149,11 +170,10 @@ public final class AccessControl implements AutoCloseable {
   /** Returns the hashes of the routes, the settings and the verification keys in force. */
   public SettingsHashes getHashes() {
     RouteTable table = routes;
-    FileReloader<JwtVerifier> current = verifier;
     return new SettingsHashes(
         table.routesHash,
         table.upstreamsHash,
-        accessHash + (current == null ? 0 : current.getValue().keysHash));
+        accessHash + (verifier == null ? 0 : verifier.getValue().keysHash));
   }
 
   /** Returns the wall-clock time at which a JWT must be valid. */
@@ -170,10 +190,9 @@ public final class AccessControl implements AutoCloseable {
 
   /** Returns the subject of a JWT that this node has verified, for a log. */
   public @Nullable String findSubject(@Nullable String authorization) {
-    FileReloader<JwtVerifier> current = verifier;
-    return current == null || authorization == null
+    return verifier == null || authorization == null
         ? null
-        : current.getValue().findSubject(authorization);
+        : verifier.getValue().findSubject(authorization);
   }
 
   /** Authorizes a read of all {@code keys}, and returns a check that it is still authorized. */
@@ -182,15 +201,18 @@ public final class AccessControl implements AutoCloseable {
     Runnable check =
         new Runnable() {
           private @Nullable RouteTable checkedRoutes;
+          private @Nullable RouteTable checkedPendingRoutes;
           private List<String> privateKeys = List.of();
 
           @Override
           @SuppressWarnings("ReferenceEquality")
           public void run() {
-            if (checkedRoutes != routes) {
+            RouteTable pending = pendingRoutes;
+            if (checkedRoutes != routes || checkedPendingRoutes != pending) {
               originCheck.run();
               privateKeys = keys.stream().filter(key -> checkRead(key, headers) != null).toList();
               checkedRoutes = routes;
+              checkedPendingRoutes = pending;
             } else if (!privateKeys.isEmpty()) {
               checkRead(privateKeys.getFirst(), headers);
             }
@@ -202,7 +224,7 @@ public final class AccessControl implements AutoCloseable {
 
   /** Returns the first route that matches {@code key}, or null if none does. */
   public @Nullable RouteConfig findRoute(String key) {
-    Route route = matchRoute(key);
+    Route route = routes.findRoute(key);
     return route == null ? null : route.config();
   }
 
@@ -240,8 +262,13 @@ public final class AccessControl implements AutoCloseable {
   }
 
   public Set<String> getCorsOrigins(String path) {
-    Route route = matchRoute(path);
-    return route == null ? Set.of() : route.corsOrigins();
+    Set<String> origins = routes.getCorsOrigins(path);
+    RouteTable pending = pendingRoutes;
+    return pending == null
+        ? origins
+        : origins.stream()
+            .filter(pending.getCorsOrigins(path)::contains)
+            .collect(Collectors.toSet());
   }
 
   public static Problem describeForbiddenOrigin(String origin) {
@@ -271,12 +298,22 @@ public final class AccessControl implements AutoCloseable {
    */
   public @Nullable String checkPath(
       String path, String forwardedPath, @Nullable String authorization) {
-    Route route = requireRoute(path);
-    return route == null
-        ? null
-        : new PageReadings(
-                routes, route, (match, reading) -> authorizeReader(match, reading, authorization))
-            .authorizeReadings(path, forwardedPath);
+    String principal = authorizePage(routes, path, forwardedPath, authorization);
+    RouteTable pending = pendingRoutes;
+    if (pending != null) {
+      // The applied route would store and share the page, whatever the pending one says.
+      String pendingPrincipal = authorizePage(pending, path, forwardedPath, authorization);
+      RouteConfig applied = findRoute(path);
+      Route next = pending.findRoute(path);
+      if ((pendingPrincipal != null && !pendingPrincipal.equals(principal))
+          || (applied != null
+              && next != null
+              && next.isProxied()
+              && !applied.sharesNoMoreThan(next.config()))) {
+        throw createPendingRefusal();
+      }
+    }
+    return principal;
   }
 
   /** Returns a read's Authorization field, or without one its JWT cookie in the same form. */
@@ -296,7 +333,11 @@ public final class AccessControl implements AutoCloseable {
 
   /** Requires a route for a key that is about to be written, unless anonymous access is allowed. */
   public void checkRouted(String key) {
-    var _ = requireRoute(key);
+    var _ = requireRoute(routes, key);
+    RouteTable pending = pendingRoutes;
+    if (pending != null) {
+      var _ = requireRoute(pending, key);
+    }
   }
 
   /**
@@ -356,33 +397,29 @@ public final class AccessControl implements AutoCloseable {
     return new RouteTable(configs, new CollectionRules(configs, postgres).listShownMembers());
   }
 
-  private static Set<String> listClaims(List<RouteConfig> configs) {
-    return configs.stream()
-        .filter(route -> route.access() == RouteConfig.Access.JWT)
-        .map(RouteConfig::claim)
-        .collect(Collectors.toSet());
+  private FileReloader<JwtVerifier> loadVerifier(JwtConfig jwt) {
+    Path file = jwt.jwksFile();
+    return loadFile(
+        "access.jwt.jwks_file",
+        file,
+        () -> new JwtVerifier(jwt, KeySets.loadKeys(file), this::getCheckMillis),
+        previous ->
+            new JwtVerifier(
+                jwt, KeySets.retainListedKeys(previous.keys, file), this::getCheckMillis));
   }
 
-  private @Nullable FileReloader<JwtVerifier> loadVerifier(List<RouteConfig> configs) {
-    Set<String> claimNames = listClaims(configs);
-    ConfigException.require(
-        jwt != null || claimNames.isEmpty(),
-        "access.jwt",
-        "needs jwks_file, issuer and audience, because a route has access: jwt");
-    return jwt == null
+  private @Nullable String authorizePage(
+      RouteTable table, String path, String forwardedPath, @Nullable String authorization) {
+    Route route = requireRoute(table, path);
+    return route == null
         ? null
-        : loadFile(
-            "access.jwt.jwks_file",
-            jwt.jwksFile(),
-            () -> new JwtVerifier(jwt, claimNames, this::getCheckMillis));
+        : new PageReadings(
+                table, route, (match, reading) -> authorizeReader(match, reading, authorization))
+            .authorizeReadings(path, forwardedPath);
   }
 
-  private @Nullable Route matchRoute(String key) {
-    return routes.findRoute(key);
-  }
-
-  private @Nullable Route requireRoute(String key) {
-    Route route = matchRoute(key);
+  private @Nullable Route requireRoute(RouteTable table, String key) {
+    Route route = table.findRoute(key);
     if (route == null && !allowsAnonymous) {
       throw createNoRoute(key);
     }
@@ -391,7 +428,19 @@ public final class AccessControl implements AutoCloseable {
 
   private @Nullable String checkStoredKey(
       String key, Function<AsciiString, @Nullable String> fields, @Nullable String authorization) {
-    Route route = requireRoute(key);
+    String principal = checkStoredKey(routes, key, fields, authorization);
+    RouteTable pending = pendingRoutes;
+    String pendingPrincipal =
+        pending == null ? null : checkStoredKey(pending, key, fields, authorization);
+    return principal == null ? pendingPrincipal : principal;
+  }
+
+  private @Nullable String checkStoredKey(
+      RouteTable table,
+      String key,
+      Function<AsciiString, @Nullable String> fields,
+      @Nullable String authorization) {
+    Route route = requireRoute(table, key);
     if (route != null && route.isProxied()) {
       return authorizeWriter(route, key, fields);
     }
@@ -403,10 +452,10 @@ public final class AccessControl implements AutoCloseable {
               + ", and Host is a public name that is not in listen or shards");
     }
     // On a node with private data, a key without a route may be private too.
-    if (route == null && routes.hasPrivateRoutes && !localSenders.isLocalRequest(fields)) {
+    if (route == null && table.hasPrivateRoutes && !localSenders.isLocalRequest(fields)) {
       throw createNoRoute(key);
     }
-    return authorizeReadings(route, key, authorization);
+    return authorizeReadings(table, route, key, authorization);
   }
 
   /**
@@ -433,15 +482,21 @@ public final class AccessControl implements AutoCloseable {
    * its members by their literal keys, so these have no other reading.
    */
   private @Nullable String authorizeReadings(
-      @Nullable Route route, String key, @Nullable String authorization) {
+      RouteTable table, @Nullable Route route, String key, @Nullable String authorization) {
     String principal = authorizeReader(route, key, authorization);
-    if (PathReadings.isAmbiguous(key) && !routes.isShownMember(key)) {
+    if (PathReadings.isAmbiguous(key) && !table.isShownMember(key)) {
       for (String reading : PathReadings.listReadings(key, false)) {
-        String other = authorizeReader(matchRoute(reading), reading, authorization);
+        String other = authorizeReader(table.findRoute(reading), reading, authorization);
         principal = principal == null ? other : principal;
       }
     }
     return principal;
+  }
+
+  private static ProblemException createPendingRefusal() {
+    return Problem.createRefusal(
+            "reload_pending", "new settings restrict this path, and this node has not applied them")
+        .toException();
   }
 
   private static ProblemException createNoRoute(String key) {
@@ -469,7 +524,10 @@ public final class AccessControl implements AutoCloseable {
     if (route == null || route.config().access() == RouteConfig.Access.PUBLIC) {
       return null;
     }
-    JwtVerifier currentVerifier = Objects.requireNonNull(verifier).getValue();
+    if (verifier == null) {
+      throw createPendingRefusal();
+    }
+    JwtVerifier currentVerifier = verifier.getValue();
     String fieldValue = Objects.requireNonNullElse(authorization, "");
     JwtVerifier.VerifiedJwt verified = currentVerifier.findVerified(fieldValue);
     if (verified == null) {
@@ -548,14 +606,18 @@ public final class AccessControl implements AutoCloseable {
   private static @Nullable FileReloader<TokenSet> loadTokens(String setting, @Nullable Path file) {
     return file == null
         ? null
-        : loadFile(setting, file, () -> Files.exists(file) ? TokenSet.load(file) : TokenSet.EMPTY);
+        : loadFile(
+            setting,
+            file,
+            () -> Files.exists(file) ? TokenSet.load(file) : TokenSet.EMPTY,
+            _ -> TokenSet.loadValidLines(file));
   }
 
   private static <T> FileReloader<T> loadFile(
-      String setting, Path file, FileReloader.Loader<T> loader) {
+      String setting, Path file, FileReloader.Loader<T> loader, UnaryOperator<T> fallback) {
     ConfigException.require(Files.isReadable(file), setting, file + " is missing or unreadable");
     try {
-      return new FileReloader<>(List.of(file), loader);
+      return new FileReloader<>(List.of(file), loader, fallback);
     } catch (IOException e) {
       throw new ConfigException(setting, String.valueOf(e.getMessage()));
     }

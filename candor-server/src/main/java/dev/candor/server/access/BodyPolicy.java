@@ -31,11 +31,22 @@ public final class BodyPolicy {
   private record Verdict(@Nullable String reason, Predicate<byte[]> hasListedColumns) {}
 
   private final CollectionRules rules;
+  private final @Nullable BodyPolicy other;
   private final ListedColumns columns;
   private final boolean allowsAnonymous;
   private final Map<String, Verdict> verdictsByContentType = new ConcurrentHashMap<>();
 
   BodyPolicy(List<RouteConfig> routes, @Nullable PostgresConfig postgres, boolean allowsAnonymous) {
+    this(routes, postgres, allowsAnonymous, null);
+  }
+
+  /** Also refuses what {@code other} does, as while a reload is pending. */
+  BodyPolicy(
+      List<RouteConfig> routes,
+      @Nullable PostgresConfig postgres,
+      boolean allowsAnonymous,
+      @Nullable BodyPolicy other) {
+    this.other = other;
     rules = new CollectionRules(routes, postgres);
     columns = new ListedColumns(postgres == null ? List.of() : postgres.tables());
     this.allowsAnonymous = allowsAnonymous;
@@ -44,9 +55,10 @@ public final class BodyPolicy {
   /** Returns null unless these routes would leak a part of {@code value}. */
   public ReadResult.@Nullable Refused findRefusal(String key, Value value) {
     String reason = findReason(key, value);
-    return reason == null
-        ? null
-        : ReadResult.Refused.forWithheld(Value.createMarker(value.version(), reason));
+    if (reason == null) {
+      return other == null ? null : other.findRefusal(key, value);
+    }
+    return ReadResult.Refused.forWithheld(Value.createMarker(value.version(), reason));
   }
 
   private @Nullable String findReason(String key, Value value) {

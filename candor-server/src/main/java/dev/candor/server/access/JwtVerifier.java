@@ -21,11 +21,8 @@ import dev.candor.client.Keys;
 import dev.candor.server.config.JwtConfig;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
-import dev.candor.server.security.CredentialFiles;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.Date;
@@ -43,37 +40,47 @@ import org.jspecify.annotations.Nullable;
 final class JwtVerifier {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int CLAIM_OVERHEAD_BYTES = 96;
   private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /**
    * A verified token.
    *
-   * @param segments the claims that routes use, each encoded as a path segment
+   * @param segments the string and integer claims, each encoded as a path segment. All are kept, so
+   *     that a reload of the routes does not depend on the key file
    */
-  record VerifiedJwt(@Nullable String subject, Map<String, String> segments, long expiryMillis) {}
+  record VerifiedJwt(@Nullable String subject, Map<String, String> segments, long expiryMillis) {
+    int estimateBytes() {
+      return segments.entrySet().stream()
+              .mapToInt(
+                  claim ->
+                      CLAIM_OVERHEAD_BYTES + claim.getKey().length() + claim.getValue().length())
+              .sum()
+          + ENTRY_OVERHEAD_BYTES;
+    }
+  }
 
+  final JWKSet keys;
   final int keysHash;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-  private final Set<String> claimNames;
   private final LongSupplier millisClock;
   private final String audience;
   private final Cache<String, VerifiedJwt> verifiedTokens =
       Caffeine.newBuilder()
           .maximumWeight(CACHE_BYTES)
-          .<String, VerifiedJwt>weigher((token, _) -> token.length() + ENTRY_OVERHEAD_BYTES)
+          .<String, VerifiedJwt>weigher(
+              (token, verified) -> token.length() + verified.estimateBytes())
           .executor(Runnable::run)
           .build();
 
-  JwtVerifier(JwtConfig config, Set<String> claimNames, LongSupplier millisClock)
-      throws IOException {
-    this.claimNames = claimNames;
+  JwtVerifier(JwtConfig config, JWKSet keys, LongSupplier millisClock) {
+    this.keys = keys;
     this.millisClock = millisClock;
     audience = config.audience();
     // The selector pairs each algorithm with keys of its own type only.
     Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
     algorithms.addAll(JWSAlgorithm.Family.EC);
     algorithms.addAll(JWSAlgorithm.Family.HMAC_SHA);
-    JWKSet keys = loadKeys(config.jwksFile());
     keysHash = SettingsHashes.hashKeys(keys);
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(algorithms, new ImmutableJWKSet<>(keys)));
@@ -147,10 +154,10 @@ final class JwtVerifier {
       throw createRejection("its aud, or without one its client_id, is not " + audience);
     }
     Map<String, String> segments = new HashMap<>();
-    for (String name : claimNames) {
-      JsonNode claim = payload.path(name);
+    for (Map.Entry<String, JsonNode> property : payload.properties()) {
+      JsonNode claim = property.getValue();
       if ((claim.isTextual() || claim.isIntegralNumber()) && hasOwnSegment(claim.asText())) {
-        segments.put(name, Keys.encodeSegment(claim.asText()));
+        segments.put(property.getKey(), Keys.encodeSegment(claim.asText()));
       }
     }
     Date expiry = claims.getExpirationTime();
@@ -171,13 +178,5 @@ final class JwtVerifier {
     return new Problem(
             HttpResponseStatus.UNAUTHORIZED, "invalid_token", "the JWT is rejected: " + reason)
         .toException();
-  }
-
-  private static JWKSet loadKeys(Path file) throws IOException {
-    try {
-      return Files.exists(file) ? JWKSet.parse(CredentialFiles.readText(file)) : new JWKSet();
-    } catch (ParseException e) {
-      throw new IOException(file + " is not a JWK Set: " + e.getMessage(), e);
-    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,11 @@ final class RouteTable {
   @Nullable Route findRoute(String key) {
     int index = patterns.findFirst(key);
     return index < 0 ? null : routes.get(index);
+  }
+
+  Set<String> getCorsOrigins(String path) {
+    Route route = findRoute(path);
+    return route == null ? Set.of() : route.corsOrigins();
   }
 
   boolean isShownMember(String key) {

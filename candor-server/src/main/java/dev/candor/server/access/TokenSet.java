@@ -38,6 +38,17 @@ public final class TokenSet {
     return new TokenSet(tokens.toArray(byte[][]::new));
   }
 
+  /** Returns the tokens on the valid lines of a file that {@link #load} refuses. */
+  static TokenSet loadValidLines(Path file) {
+    return new TokenSet(
+        CredentialFiles.readLeniently(file)
+            .lines()
+            .map(String::strip)
+            .filter(SYNTAX.asMatchPredicate())
+            .map(line -> line.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new));
+  }
+
   /** Compares in a time that is independent of the stored tokens' contents. */
   boolean contains(String candidate) {
     byte[] candidateBytes = candidate.getBytes(StandardCharsets.UTF_8);

@@ -9,27 +9,24 @@ import java.util.concurrent.TimeoutException;
 
 /** Runs an action at a moment when none of some event loops is running anything else. */
 final class LoopBarrier {
-  private static final long TIMEOUT_MILLIS = 500;
-
   private LoopBarrier() {}
 
   /**
    * Runs {@code action}, which must be short and must not block.
    *
-   * @throws IllegalStateException without running it, if a loop was busy for too long
+   * @throws IllegalStateException without running it, if a loop was busy for {@code timeoutMillis}
    */
-  static void runExclusively(Set<Executor> executors, Runnable action) {
+  static void runExclusively(Set<Executor> executors, long timeoutMillis, Runnable action) {
     CyclicBarrier barrier = new CyclicBarrier(executors.size() + 1, action);
-    executors.forEach(executor -> executor.execute(() -> awaitBarrier(barrier)));
-    if (!awaitBarrier(barrier)) {
-      throw new IllegalStateException(
-          "an HTTP thread was busy for " + TIMEOUT_MILLIS + " ms; try again");
+    executors.forEach(executor -> executor.execute(() -> awaitBarrier(barrier, timeoutMillis)));
+    if (!awaitBarrier(barrier, timeoutMillis)) {
+      throw new IllegalStateException("an HTTP thread was busy for " + timeoutMillis + " ms");
     }
   }
 
-  private static boolean awaitBarrier(CyclicBarrier barrier) {
+  private static boolean awaitBarrier(CyclicBarrier barrier, long timeoutMillis) {
     try {
-      barrier.await(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      barrier.await(timeoutMillis, TimeUnit.MILLISECONDS);
       return true;
     } catch (BrokenBarrierException | TimeoutException _) {
       return false;

@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.URI;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials null if the mesh is plaintext
  * @param controlLoop the second thread of an edge, for everything but the stream
  * @param shaper null unless faults can be injected
+ * @param reloadProblem says why changed settings or credentials are not in force, or gives null
  */
 public record NodeContext(
     NodeConfig config,
@@ -31,7 +33,8 @@ public record NodeContext(
     @Nullable Credentials credentials,
     EventLoop controlLoop,
     EventLoopGroup httpLoops,
-    @Nullable LinkShaper shaper) {
+    @Nullable LinkShaper shaper,
+    Supplier<@Nullable String> reloadProblem) {
   /** Returns the topology that follows the shards' announcements. */
   public Topology topology() {
     return transport.getTopology();

@@ -2,8 +2,11 @@ package dev.candor.server.admin;
 
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.server.config.ConfigException;
+import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.log.AccessLog;
 import dev.candor.server.log.JsonLinesFile;
@@ -51,13 +54,15 @@ public final class NodeHost implements AutoCloseable {
   private final EventLoopGroup httpLoops;
   private final @Nullable JsonLinesFile accessLogFile;
   private final NodeConfig firstConfig;
-  private volatile List<RouteConfig> routes;
-  private volatile boolean hasReloadFailed;
+  private final SettingsReloader reloader;
+
+  /** {@link #firstConfig} with what the last reload has applied. */
+  private volatile NodeConfig currentConfig;
 
   private NodeHost(NodeConfig first, ResourceStack resources) throws IOException {
     this.resources = resources;
     firstConfig = first;
-    routes = first.routes();
+    currentConfig = first;
     waitUntilResolved(first);
     security = resources.push(new NodeSecurity(first));
     Path accessLog = first.http().accessLog();
@@ -67,6 +72,7 @@ public final class NodeHost implements AutoCloseable {
             ? first.http().threads()
             : Runtime.getRuntime().availableProcessors();
     httpLoops = registerLoops(EventLoops.createGroup("http", threadCount));
+    reloader = resources.push(new SettingsReloader(new ReloadTarget()));
   }
 
   /** Creates and starts one node for each of {@code configs}. */
@@ -125,34 +131,62 @@ public final class NodeHost implements AutoCloseable {
 
   /**
    * Puts the routes of {@code settings} in force at every node, at one moment, and then its
-   * PostgreSQL hosts. Other settings keep their values. If either cannot be used, it logs the cause
-   * and changes nothing.
+   * PostgreSQL hosts. Other settings keep their values. If either cannot be used, the reload stays
+   * {@linkplain SettingsReloader pending}.
    */
-  public synchronized void reloadSettings(Callable<NodeConfig> settings) {
-    try {
-      NodeConfig reloaded = settings.call();
+  public void reloadSettings(Callable<ConfigLoader> settings) {
+    reloader.reloadSettings(settings);
+  }
+
+  private @Nullable String findReloadProblem() {
+    return Stream.concat(Stream.ofNullable(reloader.getProblem()), security.listProblems())
+        .reduce((first, second) -> first + "; " + second)
+        .orElse(null);
+  }
+
+  private final class ReloadTarget implements SettingsReloader.Target {
+    @Override
+    public void applySettings(NodeConfig reloaded, long timeoutMillis) {
       List<Runnable> commits =
           getNodes().stream().map(node -> node.prepareSettings(reloaded)).toList();
-      replaceRoutes(reloaded);
+      replaceRoutes(reloaded, timeoutMillis);
       commits.forEach(Runnable::run);
-      hasReloadFailed = false;
       LOGGER.info(
           "Reloaded {} routes and any PostgreSQL hosts; a change of any other setting needs a restart",
-          routes.size());
-    } catch (Exception e) {
-      hasReloadFailed = true;
-      LOGGER.error("Cannot reload the settings; the old ones stay in force: {}", e.getMessage());
+          reloaded.routes().size());
+    }
+
+    @Override
+    public void restrictRequests(List<RouteConfig> routes, @Nullable PostgresConfig postgres) {
+      security
+          .getAccess()
+          .setPendingRoutes(routes, postgres == null ? currentConfig.postgres() : postgres);
     }
   }
 
-  private void replaceRoutes(NodeConfig config) {
-    NodeConfig updated = firstConfig.withRoutes(config.routes());
+  /**
+   * An edge only checks bodies against its tables. An origin goes on copying those of its start.
+   */
+  private NodeConfig mergeSettings(NodeConfig reloaded) {
+    try {
+      return firstConfig.withRoutes(
+          reloaded.routes(), (firstConfig.role() == Role.EDGE ? reloaded : firstConfig).postgres());
+    } catch (ConfigException e) {
+      throw new ConfigException(
+          "routes",
+          "need a restart, because they do not fit the running shards or tables: "
+              + e.getMessage());
+    }
+  }
+
+  private void replaceRoutes(NodeConfig config, long timeoutMillis) {
+    NodeConfig updated = mergeSettings(config);
     ConfigException.require(
         updated.computePlacementFingerprint() == firstConfig.computePlacementFingerprint()
             && updated.computePurgePlacementFingerprint()
                 == firstConfig.computePurgePlacementFingerprint(),
         "routes",
-        "placement can change only with a restart, and so can the paths up to the last route with a placement; add new routes after that one");
+        "placement can change only with a restart, and so can the paths up to the last route with a placement");
     List<Runnable> commits =
         getNodes().stream().map(node -> node.prepareRoutes(updated.routes())).toList();
     security
@@ -164,11 +198,12 @@ public final class NodeHost implements AutoCloseable {
                 LoopBarrier.runExclusively(
                     StreamSupport.stream(httpLoops.spliterator(), false)
                         .collect(Collectors.<Executor>toSet()),
+                    timeoutMillis,
                     () -> {
                       commitAccess.run();
                       commits.forEach(Runnable::run);
                     }));
-    routes = updated.routes();
+    currentConfig = updated;
   }
 
   public void reopenLogs() {
@@ -224,10 +259,11 @@ public final class NodeHost implements AutoCloseable {
             Meters.registerGauge(
                 metrics,
                 "candor_reload_failed",
-                "1 if the last SIGHUP left the old settings in force",
-                () -> hasReloadFailed ? 1 : 0);
+                "1 while a SIGHUP or a changed credential file is not applied",
+                () -> findReloadProblem() == null ? 0 : 1);
+            NodeConfig current = currentConfig;
             return new NodeContext(
-                config.withRoutes(routes),
+                config.withRoutes(current.routes(), current.postgres()),
                 self,
                 clock,
                 new MeshTransport(settings, meshLoop, clock),
@@ -236,7 +272,8 @@ public final class NodeHost implements AutoCloseable {
                 security.getCredentials(),
                 controlLoop,
                 httpLoops,
-                shaper);
+                shaper,
+                this::findReloadProblem);
           };
       HostedNode node = resources.push(new HostedNode(contexts, factory, security, accessLogFile));
       nodesByName.put(config.toPeer(0).name(), node);

@@ -14,6 +14,7 @@ import dev.candor.server.log.LatencyHistogram;
 import dev.candor.server.log.RequestObserver;
 import dev.candor.server.log.StandardError;
 import dev.candor.server.status.ClusterReport;
+import dev.candor.server.status.MeshStatus;
 import dev.candor.server.status.NodeReport;
 import dev.candor.server.status.OriginStatusSource;
 import dev.candor.server.status.StatusSource;
@@ -21,6 +22,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -228,8 +230,14 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   private NodeReport createReport(long nowNanos) {
-    return NodeReport.create(
-        context.self(), !draining && node.isReady(nowNanos), draining, node.getStatus(nowNanos));
+    MeshStatus status = node.getStatus(nowNanos);
+    String reloadProblem = context.reloadProblem().get();
+    if (reloadProblem != null) {
+      Map<String, Object> details = new LinkedHashMap<>(status.details());
+      details.merge("problem", reloadProblem, (own, added) -> own + "; " + added);
+      status = new MeshStatus(status.members(), status.remotePeers(), status.shards(), details);
+    }
+    return NodeReport.create(context.self(), !draining && node.isReady(nowNanos), draining, status);
   }
 
   private static String formatUrl(InetSocketAddress address, HttpOptions options) {

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The certificates and tokens of a process, loaded and checked before any port opens. */
@@ -22,6 +23,7 @@ public final class NodeSecurity implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final AccessControl access;
   private final @Nullable Credentials credentials;
+  private final @Nullable HttpsCertificate clientCertificate;
   private final Map<String, Supplier<Instant>> expiries = new LinkedHashMap<>();
   private final HttpOptions clientOptions;
   private final HttpOptions adminOptions;
@@ -43,8 +45,7 @@ public final class NodeSecurity implements AutoCloseable {
         expiries.put("security.ca_file", credentials::getIssuerExpiry);
       }
       access = resources.push(AccessControl.create(config));
-      HttpsCertificate clientCertificate =
-          loadCertificate(config.http().certificateFile(), config.http().keyFile());
+      clientCertificate = loadCertificate(config.http().certificateFile(), config.http().keyFile());
       if (clientCertificate != null) {
         expiries.put("http.certificate_file", clientCertificate::getExpiry);
       }
@@ -71,6 +72,15 @@ public final class NodeSecurity implements AutoCloseable {
   /** Returns when each certificate file stops working, by its setting. */
   Map<String, Supplier<Instant>> getExpiries() {
     return expiries;
+  }
+
+  /** Returns why changed files are not in force. */
+  Stream<String> listProblems() {
+    return Stream.of(
+            access.listProblems(),
+            Stream.ofNullable(credentials == null ? null : credentials.getProblem()),
+            Stream.ofNullable(clientCertificate == null ? null : clientCertificate.getProblem()))
+        .flatMap(problems -> problems);
   }
 
   HttpOptions getClientOptions() {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Merges settings from YAML, environment variables and flags; a later source overrides an earlier
@@ -102,6 +103,18 @@ public final class ConfigLoader {
     ConfigException.require(
         isSet("postgres.shards"), "postgres.shards", "is required; pass --config FILE");
     return bindTree(settings.deepCopy().retain("postgres", "routes"), rootType);
+  }
+
+  /** Binds only {@code routes}. Returns empty if they are absent or invalid themselves. */
+  public Optional<List<RouteConfig>> findRoutes() {
+    record Section(List<RouteConfig> routes) {}
+    try {
+      return isSet("routes")
+          ? Optional.of(bindTree(settings.deepCopy().retain("routes"), Section.class).routes())
+          : Optional.empty();
+    } catch (ConfigException _) {
+      return Optional.empty();
+    }
   }
 
   private <T> T bindTree(JsonNode tree, Class<T> type) {

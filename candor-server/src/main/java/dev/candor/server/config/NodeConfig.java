@@ -85,6 +85,11 @@ public record NodeConfig(
   }
 
   public NodeConfig withRoutes(List<RouteConfig> newRoutes) {
+    return withRoutes(newRoutes, postgres);
+  }
+
+  /** Also replaces the tables, against which the routes are checked. */
+  public NodeConfig withRoutes(List<RouteConfig> newRoutes, @Nullable PostgresConfig newPostgres) {
     return new NodeConfig(
         role,
         clusterId,
@@ -103,7 +108,7 @@ public record NodeConfig(
         security,
         access,
         admin,
-        postgres);
+        newPostgres);
   }
 
   public Peer toPeer(long bootId) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param caFile the cluster's certificate authority
  * @param certificateFile this node's certificate
  * @param keyFile this node's private key
+ * @param revokedFile the certificates whose keys this node refuses
  * @param allowPlaintext whether the node may listen beyond loopback without certificates. Anyone
  *     who reaches it can then forge freshness and read every value, so this is only for isolated
  *     test networks
@@ -19,12 +20,14 @@ public record SecurityConfig(
     @Nullable Path caFile,
     @Nullable Path certificateFile,
     @Nullable Path keyFile,
+    @Nullable Path revokedFile,
     boolean allowPlaintext) {
   public SecurityConfig {
     ConfigException.require(
         (caFile == null) == (certificateFile == null) && (caFile == null) == (keyFile == null),
         "",
         "ca_file, certificate_file and key_file must be set together");
+    ConfigException.require(revokedFile == null || caFile != null, "revoked_file", "needs ca_file");
   }
 
   public boolean isEnabled() {
@@ -38,7 +41,7 @@ public record SecurityConfig(
    */
   public @Nullable Credentials loadCredentials(boolean isLoopbackOnly) throws IOException {
     if (caFile != null && certificateFile != null && keyFile != null) {
-      return Credentials.load(certificateFile, keyFile, caFile);
+      return Credentials.load(certificateFile, keyFile, caFile, revokedFile);
     }
     ConfigException.require(
         isLoopbackOnly || allowPlaintext,

@@ -251,7 +251,10 @@ public final class EdgeServer implements ManagedNode {
   private Configuration getConfiguration() {
     SettingsHashes hashes = context.access().getHashes();
     return new Configuration(
-        Release.NAME, hashes.routesHash(), hashes.upstreamsHash(), hashes.accessHash());
+        Release.NAME,
+        hashes.routesHash(),
+        hashes.upstreamsHash(),
+        context.reloadProblem().get() == null ? hashes.accessHash() : Configuration.UNAPPLIED_HASH);
   }
 
   /** An edge without upstreams or CORS has no handlers for them in the way of its hits. */

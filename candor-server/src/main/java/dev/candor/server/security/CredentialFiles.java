@@ -1,6 +1,7 @@
 package dev.candor.server.security;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -21,6 +22,17 @@ public final class CredentialFiles {
   /** Returns whether a stripped line of a token file is neither blank nor a comment. */
   public static boolean isTokenLine(String line) {
     return !line.isEmpty() && !line.startsWith("#");
+  }
+
+  /** Returns the ASCII parts of {@code file} in any common encoding, or "" if it is unreadable. */
+  public static String readLeniently(Path file) {
+    try {
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+          .replace("\0", "")
+          .replaceFirst("^[\uFEFF\uFFFD]+", "");
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** Returns the UTF-8 text of {@code file} without a byte order mark. */

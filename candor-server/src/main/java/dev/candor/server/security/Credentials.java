@@ -1,6 +1,5 @@
 package dev.candor.server.security;
 
-import dev.candor.client.TrustStores;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -19,11 +18,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ public final class Credentials implements AutoCloseable {
       KeyMaterial material,
       Instant issuerExpiry,
       NodeIdentity identity,
-      X509TrustManager trustManager,
+      PeerTrustManager trustManager,
       SslContext dialer,
       SslContext acceptor,
       SslContext https) {}
@@ -53,25 +52,54 @@ public final class Credentials implements AutoCloseable {
     this.contexts = contexts;
   }
 
+  /** The PEM files. {@code revokedFile} lists the certificates whose keys are refused. */
+  private record Sources(
+      Path certificateFile, Path keyFile, Path caFile, @Nullable Path revokedFile) {
+    List<X509Certificate> readRevoked() throws IOException, CertificateException {
+      return revokedFile == null || CredentialFiles.readText(revokedFile).isBlank()
+          ? List.of()
+          : Pem.readCertificates(revokedFile);
+    }
+  }
+
+  /** As {@link #load(Path, Path, Path, Path)}, without revoked keys. */
+  public static Credentials load(Path certificateFile, Path keyFile, Path caFile)
+      throws IOException {
+    return load(certificateFile, keyFile, caFile, null);
+  }
+
   /**
-   * Reads the three PEM files and starts watching them.
+   * Reads the PEM files and starts watching them.
    *
    * @throws IOException with a message that names the file at fault
    */
-  public static Credentials load(Path certificateFile, Path keyFile, Path caFile)
+  public static Credentials load(
+      Path certificateFile, Path keyFile, Path caFile, @Nullable Path revokedFile)
       throws IOException {
+    Sources sources = new Sources(certificateFile, keyFile, caFile, revokedFile);
     AtomicReference<@Nullable Contexts> latest = new AtomicReference<>();
     Set<String> requiredHosts = ConcurrentHashMap.newKeySet();
     return new Credentials(
         new FileReloader<>(
-            List.of(certificateFile, keyFile, caFile),
+            Stream.concat(
+                    Stream.of(certificateFile, keyFile, caFile), Stream.ofNullable(revokedFile))
+                .toList(),
             () -> {
-              Contexts loaded =
-                  createContexts(latest.get(), requiredHosts, certificateFile, keyFile, caFile);
+              Contexts loaded = loadContexts(latest.get(), requiredHosts, sources);
               latest.set(loaded);
               return loaded;
+            },
+            previous -> {
+              Contexts reduced = reduceTrust(previous, sources);
+              latest.set(reduced);
+              return reduced;
             }),
         requiredHosts);
+  }
+
+  /** Returns why the files are not in force, or null if they are. */
+  public @Nullable String getProblem() {
+    return contexts.getProblem();
   }
 
   /** Makes each later reload reject a certificate that does not name {@code host}. */
@@ -147,16 +175,38 @@ public final class Credentials implements AutoCloseable {
     contexts.close();
   }
 
-  private static Contexts createContexts(
-      @Nullable Contexts previous,
-      Set<String> requiredHosts,
-      Path certificateFile,
-      Path keyFile,
-      Path caFile)
+  /**
+   * Keeps the node's own certificate, and the trust that both {@code previous} and the files give.
+   */
+  private static Contexts reduceTrust(Contexts previous, Sources sources) {
+    PeerTrustManager trust = previous.trustManager;
+    List<X509Certificate> listed = Pem.readIntactCertificates(sources.caFile);
+    List<X509Certificate> authorities =
+        trust.authorities.stream().filter(listed::contains).toList();
+    List<X509Certificate> revoked =
+        Stream.concat(
+                trust.revoked.stream(),
+                Stream.ofNullable(sources.revokedFile)
+                    .flatMap(file -> Pem.readIntactCertificates(file).stream()))
+            .distinct()
+            .toList();
+    try {
+      return authorities.equals(trust.authorities) && trust.revoked.containsAll(revoked)
+          ? previous
+          : createContexts(previous, previous.material, new PeerTrustManager(authorities, revoked));
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot use the certificates that were in force", e);
+    }
+  }
+
+  private static Contexts loadContexts(
+      @Nullable Contexts previous, Set<String> requiredHosts, Sources sources)
       throws IOException, GeneralSecurityException {
-    KeyMaterial material = KeyMaterial.read(certificateFile, keyFile);
-    List<X509Certificate> trusted = Pem.readCertificates(caFile);
-    X509TrustManager trustManager = TrustStores.createTrustManager(trusted);
+    Path certificateFile = sources.certificateFile;
+    Path caFile = sources.caFile;
+    KeyMaterial material = KeyMaterial.read(certificateFile, sources.keyFile);
+    PeerTrustManager trustManager =
+        new PeerTrustManager(Pem.readCertificates(caFile), sources.readRevoked());
     try {
       trustManager.checkClientTrusted(
           material.chain().toArray(new X509Certificate[0]), material.key().getAlgorithm());
@@ -180,11 +230,17 @@ public final class Credentials implements AutoCloseable {
                 .formatted(certificateFile, identity.hosts(), host));
       }
     }
+    return createContexts(previous, material, trustManager);
+  }
+
+  private static Contexts createContexts(
+      @Nullable Contexts previous, KeyMaterial material, PeerTrustManager trustManager)
+      throws IOException, GeneralSecurityException {
     return new Contexts(
         previous == null ? 1 : previous.generation + 1,
         material,
-        material.findIssuerExpiry(trusted),
-        identity,
+        material.findIssuerExpiry(trustManager.authorities),
+        NodeIdentity.fromCertificate(material.getLeaf()),
         trustManager,
         // Edges may share a certificate, so the transport checks host names, and only of origins.
         SslContextBuilder.forClient()

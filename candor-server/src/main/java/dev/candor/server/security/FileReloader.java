@@ -8,18 +8,22 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Holds a value built from files, and rebuilds it when their content changes. A failed reload, such
- * as one between the replacement of a key and of its certificate, keeps the previous value and is
- * retried.
+ * as one between the replacement of a key and of its certificate, is retried. Meanwhile the value
+ * loses whatever the files no longer grant.
  */
 public final class FileReloader<T> implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileReloader.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** An empty or unreadable file may be in the middle of its replacement for this many checks. */
+  private static final int GRACE_CHECK_COUNT = 5;
 
   /** Builds the value from the files. */
   public interface Loader<T> {
@@ -28,12 +32,22 @@ public final class FileReloader<T> implements AutoCloseable {
 
   private final List<Path> files;
   private final Loader<T> loader;
+  private final UnaryOperator<T> fallback;
   private final Thread thread;
   private List<ByteBuffer> contents;
-  private @Nullable String lastFailure;
+  private int blankCheckCount;
+  private volatile @Nullable String problem;
   private volatile T value;
 
-  public FileReloader(List<Path> files, Loader<T> loader) throws IOException {
+  /**
+   * Loads the first value.
+   *
+   * @param fallback reduces a value to what the valid parts of the files grant, after {@code
+   *     loader} has failed
+   */
+  public FileReloader(List<Path> files, Loader<T> loader, UnaryOperator<T> fallback)
+      throws IOException {
+    this.fallback = fallback;
     this.files = files;
     this.loader = loader;
     contents = readContents(files);
@@ -47,6 +61,11 @@ public final class FileReloader<T> implements AutoCloseable {
 
   public T getValue() {
     return value;
+  }
+
+  /** Returns why the files are not in force, or null if they are. */
+  public @Nullable String getProblem() {
+    return problem;
   }
 
   @Override
@@ -67,19 +86,29 @@ public final class FileReloader<T> implements AutoCloseable {
 
   private void reloadIfChanged() {
     List<ByteBuffer> currentContents = readContents(files);
-    if (currentContents.equals(contents)) {
+    boolean hasChanged = !currentContents.equals(contents);
+    if (!hasChanged && problem == null) {
       return;
     }
+    contents = currentContents;
     try {
       value = loader.load();
-      contents = currentContents;
-      lastFailure = null;
+      problem = null;
+      blankCheckCount = 0;
       LOGGER.info("Reloaded {}", files);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
-      if (!e.toString().equals(lastFailure)) {
-        lastFailure = e.toString();
-        LOGGER.warn("Cannot reload {}; keeping the previous content: {}", files, e.getMessage());
+      boolean isBlank = contents.isEmpty() || !contents.stream().allMatch(ByteBuffer::hasRemaining);
+      blankCheckCount = isBlank ? blankCheckCount + 1 : 0;
+      if (blankCheckCount > GRACE_CHECK_COUNT
+          ? hasChanged || blankCheckCount == GRACE_CHECK_COUNT + 1
+          : hasChanged && !isBlank) {
+        value = fallback.apply(value);
       }
+      String failure = "Cannot reload %s: %s".formatted(files, e.getMessage());
+      if (!failure.equals(problem)) {
+        LOGGER.warn("{}. Only the credentials that it still has stay valid", failure);
+      }
+      problem = failure;
     }
   }
 

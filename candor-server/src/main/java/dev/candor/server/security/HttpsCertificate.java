@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** The certificate of a client port, from any CA, reloaded when its files change. Thread-safe. */
 public final class HttpsCertificate implements AutoCloseable {
@@ -36,7 +37,8 @@ public final class HttpsCertificate implements AutoCloseable {
             () -> {
               KeyMaterial material = KeyMaterial.read(certificateFile, keyFile);
               return new Content(createContext(material), material.getChainExpiry());
-            }));
+            },
+            previous -> previous));
   }
 
   /** Creates the server's end of a connection, which offers HTTP/2 and HTTP/1.1 by ALPN. */
@@ -47,6 +49,11 @@ public final class HttpsCertificate implements AutoCloseable {
   /** Returns when the certificate or one of its intermediate CAs expires. */
   public Instant getExpiry() {
     return context.getValue().expiry;
+  }
+
+  /** Returns why the files are not in force, or null if they are. */
+  public @Nullable String getProblem() {
+    return context.getProblem();
   }
 
   @Override

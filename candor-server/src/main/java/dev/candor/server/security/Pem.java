@@ -13,8 +13,11 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
@@ -26,6 +29,9 @@ import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Reads and writes certificates and private keys as PEM files. */
 final class Pem {
+  private static final Pattern CERTIFICATE_BLOCK =
+      Pattern.compile("(?m)^-----BEGIN CERTIFICATE-----([A-Za-z0-9+/=\\s]+)-----END");
+
   private Pem() {}
 
   /** Returns the file's certificates, of which there is at least one. */
@@ -41,6 +47,25 @@ final class Pem {
       throw new IOException(file + " contains no PEM certificate");
     }
     return certificates;
+  }
+
+  /** Returns the certificates of the intact blocks of a file that may be invalid or unreadable. */
+  static List<X509Certificate> readIntactCertificates(Path file) {
+    return CERTIFICATE_BLOCK
+        .matcher(CredentialFiles.readLeniently(file))
+        .results()
+        .flatMap(block -> parseCertificate(block.group(1)).stream())
+        .toList();
+  }
+
+  private static Optional<X509Certificate> parseCertificate(String base64) {
+    try {
+      return Optional.of(
+          new JcaX509CertificateConverter()
+              .getCertificate(new X509CertificateHolder(Base64.getMimeDecoder().decode(base64))));
+    } catch (IOException | CertificateException | RuntimeException _) {
+      return Optional.empty();
+    }
   }
 
   static PrivateKey readPrivateKey(Path file) throws IOException {

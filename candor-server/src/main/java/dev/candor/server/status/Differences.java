@@ -47,7 +47,15 @@ final class Differences {
                 .filter(answer -> answer.tree() == null)
                 .map(answer -> new Group(answer.release(), 1, List.of(answer.name())))));
     result.compareHashes("routes", variants, Configuration::routesHash);
-    result.compareHashes("access settings", variants, Configuration::accessHash);
+    Map<Boolean, List<Variant>> byFailure =
+        variants.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    variant ->
+                        variant.configuration().accessHash() == Configuration.UNAPPLIED_HASH));
+    result.reportUnapplied(byFailure.getOrDefault(true, List.of()));
+    result.compareHashes(
+        "access settings", byFailure.getOrDefault(false, List.of()), Configuration::accessHash);
     if (result.differences.stream().noneMatch(found -> found.warning.endsWith("routes"))) {
       for (RegionTotals region : regions) {
         result.compareHashes(
@@ -59,6 +67,21 @@ final class Differences {
             regions.stream().map(region -> region.name),
             answers.stream().map(NodeSummary::region)));
     return result.differences;
+  }
+
+  private void reportUnapplied(List<Variant> variants) {
+    variants.stream()
+        .map(variant -> createGroup(variant, _ -> ""))
+        .reduce(Group::add)
+        .ifPresent(
+            group ->
+                differences.add(
+                    new Difference(
+                        "unapplied settings",
+                        "Changed settings or credentials are not applied at %s (%s). The log and /status there name the cause"
+                            .formatted(
+                                formatCount(group.nodeCount, "edge"),
+                                formatList(group.names, group.nodeCount)))));
   }
 
   /** Hashes compare only within a release, since a later one may have more settings. */

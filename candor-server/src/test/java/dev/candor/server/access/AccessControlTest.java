@@ -548,6 +548,44 @@ class AccessControlTest {
     assertThat(getReadVerdict(requestedPrefix, null)).isEqualTo("allowed");
   }
 
+  @Test
+  void requestMustPassTheAppliedAndThePendingRoutes() throws Exception {
+    String routes =
+        "{path: '/a/{id}', access: FIRST}, {path: '/b/{id}', access: SECOND}, {path: /page, access: FIRST, upstream: 'http://localhost:1'}, {path: /static, access: public, upstream: 'http://localhost:1', cache_with_cookies: SHARED}, {path: /open, access: public, cors_origins: [ORIGIN]}";
+    reloadRoutes(
+        routes
+            .replace("FIRST", "public")
+            .replace("SECOND", "jwt")
+            .replace("SHARED", "true")
+            .replace("ORIGIN", "'https://a.example'"));
+    Runnable watchCheck = access.authorizeWatch(List.of("/a/alice"), new DefaultHttpHeaders());
+    String next =
+        routes
+            .replace("FIRST", "jwt")
+            .replace("SECOND", "public")
+            .replace("SHARED", "false")
+            .replace("ORIGIN", "");
+    access.setPendingRoutes(ConfigLoader.parse("routes: [" + next + "]").routes(), null);
+
+    String token = signJwt(createClaims());
+    assertThat(List.of("/a/alice", "/b/alice", "/page"))
+        .map(path -> getReadVerdict(path, null))
+        .containsOnly("401 missing_token");
+    assertThat(List.of("/a/alice", "/b/alice", "/open"))
+        .map(path -> getReadVerdict(path, token))
+        .containsOnly("allowed");
+    assertThat(List.of("/page", "/static"))
+        .map(path -> getReadVerdict(path, token))
+        .containsOnly("503 reload_pending");
+    assertThat(access.getCorsOrigins("/open")).isEmpty();
+    assertThat(getVerdict(_ -> watchCheck.run(), null)).isEqualTo("401 missing_token");
+
+    reloadRoutes(next);
+    assertThat(List.of("/b/alice", "/static"))
+        .map(path -> getReadVerdict(path, null))
+        .containsOnly("allowed");
+  }
+
   private AccessControl createAccess(String yaml) {
     return new AccessControl(
         ConfigLoader.parse(yaml.replace("DIR", directory.toString())), () -> now);

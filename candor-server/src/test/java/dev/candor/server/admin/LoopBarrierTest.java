@@ -29,7 +29,7 @@ class LoopBarrierTest {
     assertThatThrownBy(
             () ->
                 LoopBarrier.runExclusively(
-                    Set.of(firstLoop, loops.next()), runCount::incrementAndGet))
+                    Set.of(firstLoop, loops.next()), 500, runCount::incrementAndGet))
         .hasMessageContaining("an HTTP thread was busy");
     resumed.complete(null);
     loops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());

@@ -94,6 +94,16 @@ class FormerOwnerCheckTest {
             null);
     var transport = new MeshTransport(settings, loops.next(), clock);
     return new NodeContext(
-        config, config.toPeer(1), clock, transport, null, null, null, loops.next(), loops, null);
+        config,
+        config.toPeer(1),
+        clock,
+        transport,
+        null,
+        null,
+        null,
+        loops.next(),
+        loops,
+        null,
+        () -> null);
   }
 }

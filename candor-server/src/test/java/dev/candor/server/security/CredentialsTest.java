@@ -2,6 +2,7 @@ package dev.candor.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.node.Role;
 import java.io.IOException;
@@ -108,6 +109,56 @@ class CredentialsTest {
     assertThat(tryHandshake(origin, origin)).isTrue();
     assertThat(tryHandshake(edge, origin)).isFalse();
     assertThat(tryHandshake(origin, edge)).isFalse();
+  }
+
+  @Test
+  void invalidCertificateSetDropsTheRemovedAuthority() throws IOException {
+    try (TestAuthority other = new TestAuthority(directory.resolve("other"))) {
+      String ownText = Files.readString(authority.getFile("ca.crt"));
+      Path bundle =
+          Files.writeString(
+              directory.resolve("bundle.crt"), ownText + Files.readString(other.getFile("ca.crt")));
+      authority.issueFiles("origin", Role.ORIGIN, "host");
+      other.issueFiles("origin", Role.ORIGIN, "host");
+      Credentials own = authority.loadCredentials("origin", bundle);
+      Credentials excluded =
+          other.loadCredentials("origin", Files.copy(bundle, directory.resolve("both.crt")));
+      assertThat(tryHandshake(own.getClientContext(), excluded.getClientContext())).isTrue();
+
+      Files.writeString(bundle, ownText + "-----BEGIN CERTIFICATE-----\ncut\n");
+      await().until(() -> own.getGeneration() > 1);
+
+      assertThat(tryHandshake(own.getClientContext(), excluded.getClientContext())).isFalse();
+      assertThat(tryHandshake(own.getClientContext(), own.getClientContext())).isTrue();
+    }
+  }
+
+  @Test
+  void revokedKeyIsRefusedAlsoIfTheListIsDamaged() throws IOException {
+    SSLContext stolen = authority.issueCredentials("stolen", Role.ORIGIN).getClientContext();
+    authority.issueFiles("origin", Role.ORIGIN, "host");
+    Path revokedFile = Files.writeString(directory.resolve("revoked.crt"), "");
+    String certificate = Files.readString(authority.getFile("stolen.crt"));
+    try (Credentials own =
+        Credentials.load(
+            authority.getFile("origin.crt"),
+            authority.getFile("origin.key"),
+            authority.getFile("ca.crt"),
+            revokedFile)) {
+      assertThat(tryHandshake(own.getClientContext(), stolen)).isTrue();
+      for (String text : List.of(certificate + "-----BEGIN CERTIFICATE-----\ncut\n", certificate)) {
+        long generation = own.getGeneration();
+        Files.move(
+            Files.writeString(directory.resolve("next"), text),
+            revokedFile,
+            StandardCopyOption.ATOMIC_MOVE);
+        await().until(() -> own.getGeneration() > generation);
+
+        assertThat(tryHandshake(own.getClientContext(), stolen)).isFalse();
+        assertThat(tryHandshake(stolen, own.getClientContext())).isFalse();
+        assertThat(tryHandshake(own.getClientContext(), own.getClientContext())).isTrue();
+      }
+    }
   }
 
   private Credentials loadCredentials(String name) throws IOException {

@@ -26,7 +26,8 @@ class FileReloaderTest {
           }
           return Files.readString(file);
         };
-    try (FileReloader<String> reloader = new FileReloader<>(List.of(file), loader)) {
+    try (FileReloader<String> reloader =
+        new FileReloader<>(List.of(file), loader, previous -> previous)) {
       isFailing.set(true);
       Files.writeString(file, "new");
       await().until(() -> failureCount.get() > 0);
