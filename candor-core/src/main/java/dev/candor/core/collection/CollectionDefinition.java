@@ -32,7 +32,32 @@ public record CollectionDefinition(
       List<SortColumn> order,
       int limit,
       List<String> columns,
-      @Nullable String problem) {}
+      @Nullable String problem) {
+    /**
+     * Follows the terms of {@code order_by}, unless the rest of the order is {@link
+     * #listDefaultTieBreakers}. No column has this name, so it changes no row's position.
+     */
+    public static final SortColumn END_OF_TERMS = new SortColumn("", SortColumn.Type.TEXT, false);
+
+    /** Returns the columns of a member's key that can differ within one collection. */
+    public List<String> listDefaultTieBreakers() {
+      return memberKeyColumns.stream().filter(name -> !keyColumns.contains(name)).toList();
+    }
+
+    /** Returns the terms of {@code order_by}. Only valid with a limit and listed columns. */
+    public List<SortColumn> listOrderTerms() {
+      if (order.contains(END_OF_TERMS)) {
+        return order.subList(0, order.indexOf(END_OF_TERMS));
+      }
+      List<String> tieBreakers = listDefaultTieBreakers();
+      int termCount = Math.max(0, order.size() - tieBreakers.size());
+      List<SortColumn> rest = order.subList(termCount, order.size());
+      return rest.stream().noneMatch(SortColumn::isDescending)
+              && rest.stream().map(SortColumn::name).toList().equals(tieBreakers)
+          ? order.subList(0, termCount)
+          : order;
+    }
+  }
 
   public static CollectionDefinition forStoredKeys(String keyPattern) {
     return new CollectionDefinition(

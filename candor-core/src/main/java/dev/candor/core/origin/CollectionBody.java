@@ -6,12 +6,14 @@ import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.collection.CollectionType;
 import dev.candor.core.collection.MemberTree;
 import dev.candor.core.collection.Membership;
+import dev.candor.core.collection.RowSource;
 import dev.candor.core.fill.Value;
 import dev.candor.core.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class CollectionBody {
   /** Returns the value, or a marker. {@code members} reads a key at the tree's tick. */
   static Value buildValue(
       CollectionDefinition definition,
+      List<RowSource> sources,
       MemberTree tree,
       Function<String, Value> members,
       Version version) {
@@ -40,7 +43,8 @@ final class CollectionBody {
     tree.scanWhile(body::appendMember);
     body.output.writeByte(']');
     return body.refusal == null
-        ? new Value(version, CollectionType.formatType(definition), body.output.toByteArray())
+        ? new Value(
+            version, CollectionType.formatType(definition, sources), body.output.toByteArray())
         : Value.createMarker(version, body.refusal);
   }
 

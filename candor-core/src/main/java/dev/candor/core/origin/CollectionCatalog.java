@@ -116,13 +116,16 @@ public final class CollectionCatalog {
 
   /** Returns whether exactly {@code definitions} are those of {@code source}, in any order. */
   public boolean hasDefinitions(Source source, List<CollectionDefinition> definitions) {
-    List<CollectionDefinition> own =
-        indexes.stream()
-            .filter(index -> !index.isSuccessor)
-            .map(index -> index.definition)
-            .filter(definition -> Source.of(definition) == source)
-            .toList();
+    List<CollectionDefinition> own = listDefinitions(source);
     return own.size() == definitions.size() && own.containsAll(definitions);
+  }
+
+  List<CollectionDefinition> listDefinitions(Source source) {
+    return indexes.stream()
+        .filter(index -> !index.isSuccessor)
+        .map(index -> index.definition)
+        .filter(definition -> Source.of(definition) == source)
+        .toList();
   }
 
   /** Returns whether an index is being built or deleted. */

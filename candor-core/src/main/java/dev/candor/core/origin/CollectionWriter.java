@@ -76,11 +76,8 @@ final class CollectionWriter {
    * pattern have an empty successor afterward if it is a truncation, and otherwise none.
    */
   void applyRule(WithheldKeys.Rule rule) {
+    invalidateOverlapping(rule.pattern());
     for (Index index : List.copyOf(catalog.indexes)) {
-      if (index.definition.members().overlaps(rule.pattern())
-          || index.definition.keys().overlaps(rule.pattern())) {
-        invalidateCollections(index);
-      }
       if (!index.definition.members().equals(rule.pattern())) {
         continue;
       }
@@ -92,6 +89,15 @@ final class CollectionWriter {
         successor.lastIndexedKey = null;
         catalog.indexes.add(successor);
         isCatalogChanged = true;
+      }
+    }
+  }
+
+  void invalidateOverlapping(WildcardPattern pattern) {
+    for (Index index : catalog.indexes) {
+      if (index.definition.members().overlaps(pattern)
+          || index.definition.keys().overlaps(pattern)) {
+        invalidateCollections(index);
       }
     }
   }

@@ -8,6 +8,7 @@ import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one commit with their key IDs and versions, in columns. A change is first
@@ -27,6 +28,9 @@ final class CommitChanges implements SealedChanges {
   private final int[] keyIds;
   private final Version[] versions;
   private final boolean[] isVisible;
+
+  /** The content types of pushes that have a {@link RowSources source}; empty if none has. */
+  private @Nullable String[] sourcedTypes = {};
 
   /** The store keys of all changes, and the offset at which each begins. */
   private final WireWriter recordKeys;
@@ -99,6 +103,12 @@ final class CommitChanges implements SealedChanges {
 
   void setVersion(int index, Version version) {
     versions[index] = version;
+  }
+
+  /** Gives the push of a put the content type that a read finds. */
+  void applySources(int index, RowSources sources) {
+    sourcedTypes = sourcedTypes.length == 0 ? new String[size()] : sourcedTypes;
+    sourcedTypes[index] = sources.findContentType(getKey(index), changes.getContentType(index));
   }
 
   /** Excludes the change from pushes. Must follow {@link #putRecords}. */
@@ -175,6 +185,10 @@ final class CommitChanges implements SealedChanges {
   }
 
   private String getContentType(int index) {
+    String sourcedType = sourcedTypes.length == 0 ? null : sourcedTypes[index];
+    if (sourcedType != null) {
+      return sourcedType;
+    }
     return isDelete(index) ? "" : changes.getContentType(index);
   }
 

@@ -177,8 +177,28 @@ public sealed interface OriginMessage extends Message {
     }
   }
 
+  /**
+   * Asks whether the routes of another replica of the sender's shard have the collections with
+   * {@code fingerprint}, or confirms that the sender's have.
+   */
+  record CollectionCheck(long queryNanos, long fingerprint, boolean isConfirmation)
+      implements OriginMessage {
+    @Override
+    public boolean isIgnorable() {
+      return true;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(12);
+      writer.writeSignedVarLong(queryNanos);
+      writer.writeLong(fingerprint);
+      writer.writeBoolean(isConfirmation);
+    }
+  }
+
   static OriginMessage decode(WireReader reader) {
-    return switch (reader.readVarInt(11)) {
+    return switch (reader.readVarInt(12)) {
       case 0 -> new TickQuery(reader.readSignedVarLong());
       case 1 ->
           new TickReport(
@@ -214,6 +234,8 @@ public sealed interface OriginMessage extends Message {
       case 11 ->
           new SurveyAnswer(
               reader.readSignedVarLong(), Position.decode(reader), reader.readVarLong());
+      case 12 ->
+          new CollectionCheck(reader.readSignedVarLong(), reader.readLong(), reader.readBoolean());
       default -> new MappingReport(reader.readLong());
     };
   }

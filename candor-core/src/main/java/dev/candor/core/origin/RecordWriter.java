@@ -128,6 +128,8 @@ final class RecordWriter {
         changes.hide(index);
       } else if (changes.isVisible(index) && changes.isDelete(index)) {
         changes.setVersion(index, findDeleteVersion(index));
+      } else if (changes.isVisible(index) && !withheldKeys.getSources().isEmpty()) {
+        changes.applySources(index, withheldKeys.getSources());
       }
     }
     return changedIds;
@@ -138,7 +140,7 @@ final class RecordWriter {
     return changes;
   }
 
-  /** Applies a rule, definitions or a purge. Returns false for any other change. */
+  /** Applies a rule, sources, definitions or a purge. Returns false for any other change. */
   private boolean applyControlChange(Change change, int index) {
     Version version = changes.getVersion(index);
     WithheldKeys.Rule rule = WithheldKeys.parseChange(change, version.tick());
@@ -150,6 +152,11 @@ final class RecordWriter {
     WildcardPattern sweptPattern = Truncation.parseEnd(change);
     if (sweptPattern != null) {
       endTruncation(withheldKeys.getOwnRule(sweptPattern), version.tick());
+      return true;
+    }
+    RowSources sources = RowSources.parseChange(change);
+    if (sources != null) {
+      replaceSources(sources, version.tick());
       return true;
     }
     CollectionCatalog.Source source = CollectionCatalog.parseSource(change.key());
@@ -230,6 +237,16 @@ final class RecordWriter {
     if (!previous.isWithholding()) {
       keyIds.invalidatePrefix(rule.pattern().getPrefix());
     }
+  }
+
+  private void replaceSources(RowSources sources, long tick) {
+    for (WildcardPattern pattern : withheldKeys.getSources().listChangedPatterns(sources)) {
+      keyIds.invalidateAbsentKeys();
+      keyIds.invalidatePrefix(pattern.getPrefix());
+      collections.invalidateOverlapping(pattern);
+    }
+    withheldKeys = withheldKeys.withSources(sources, tick);
+    withheldKeys.save(mutations);
   }
 
   /** The release keeps the tick of {@code rule}, so no row's version changes. */

@@ -120,7 +120,8 @@ final class Sequencer {
     context.clock().advanceTo(firstDelta.toTick(), nowNanos);
     history.add(firstDelta.toTick(), snapshot, nowNanos);
     seal(firstDelta.toTick(), firstDelta.keyIds(), firstDelta.dependencies(), nowNanos);
-    if (!context.routeCollections().get().isEmpty()) {
+    List<CollectionDefinition> definitions = context.routeCollections().get();
+    if (definitions != null && !definitions.isEmpty()) {
       // No write or read needs to wait for the first commit to learn of a new collection.
       readStore(CollectionCatalog::load, catalog -> updateCollections(catalog, nowNanos), nowNanos);
     }
@@ -507,14 +508,20 @@ final class Sequencer {
     updateCollections(commit.getCollectionCatalog(), nowNanos);
   }
 
-  /** Commits the routes' definitions, and repeats that while an index is being built or deleted. */
+  /**
+   * Commits the routes' definitions, and repeats that while an index is being built or deleted. The
+   * stored ones stay until a majority has others.
+   */
   private void updateCollections(@Nullable CollectionCatalog catalog, long nowNanos) {
-    List<CollectionDefinition> definitions = context.routeCollections().get();
-    if (catalog == null
-        || isClosed
-        || isUpdatingCollections
-        || (!catalog.hasWork()
-            && catalog.hasDefinitions(CollectionCatalog.Source.ROUTES, definitions))) {
+    if (catalog == null || isClosed || isUpdatingCollections) {
+      return;
+    }
+    List<CollectionDefinition> definitions =
+        Objects.requireNonNullElseGet(
+            context.routeCollections().get(),
+            () -> catalog.listDefinitions(CollectionCatalog.Source.ROUTES));
+    if (!catalog.hasWork()
+        && catalog.hasDefinitions(CollectionCatalog.Source.ROUTES, definitions)) {
       return;
     }
     isUpdatingCollections = true;

@@ -9,8 +9,13 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** What every epoch of one replica shares. */
+/**
+ * What every epoch of one replica shares.
+ *
+ * @param routeCollections see {@link CollectionAgreement#findAgreedDefinitions}
+ */
 record ShardContext(
     int shard,
     Topology topology,
@@ -18,5 +23,5 @@ record ShardContext(
     IntFunction<Address> leaderAddresses,
     TickClock clock,
     Supplier<WriteIndexes> indexesFactory,
-    Supplier<List<CollectionDefinition>> routeCollections,
+    Supplier<@Nullable List<CollectionDefinition>> routeCollections,
     ObjLongConsumer<Delta> sealListener) {}

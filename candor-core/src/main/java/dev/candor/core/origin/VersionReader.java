@@ -97,7 +97,10 @@ record VersionReader(
       return readAbsentKey(entry, key, lowestTick, null, currentThrough);
     }
     Value value =
-        new Value(version, reader.readString(), reader.readRawBytes(reader.getRemainingBytes()));
+        new Value(
+            version,
+            entry.getWithheldKeys().getSources().findContentType(key, reader.readString()),
+            reader.readRawBytes(reader.getRemainingBytes()));
     return new StoredVersion(header.keyId(), value, currentThrough);
   }
 
@@ -142,6 +145,10 @@ record VersionReader(
             () ->
                 CollectionBody.buildValue(
                     index.definition,
+                    entry
+                        .getWithheldKeys()
+                        .getSources()
+                        .listOverlapping(index.definition.members()),
                     CollectionUpdate.openTree(view, index.id, key, reader),
                     memberKey -> readVersion(entry, memberKey, currentThrough).value(),
                     version));

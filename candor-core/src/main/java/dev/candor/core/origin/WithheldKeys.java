@@ -23,7 +23,7 @@ public final class WithheldKeys {
   /** No key that a client can name has this prefix. */
   private static final String CHANGE_PREFIX = "withhold:";
 
-  private static final WithheldKeys NONE = new WithheldKeys(List.of());
+  private static final WithheldKeys NONE = new WithheldKeys(List.of(), RowSources.NONE);
 
   /**
    * The state of {@code pattern} since {@code tick}.
@@ -44,8 +44,12 @@ public final class WithheldKeys {
   private final List<Rule> rules;
   private final List<Rule> truncations = new ArrayList<>();
 
-  private WithheldKeys(List<Rule> rules) {
+  /** They follow the rules in one record, from which 0.10.0 drops them when it copies a table. */
+  private final RowSources sources;
+
+  private WithheldKeys(List<Rule> rules, RowSources sources) {
     this.rules = rules;
+    this.sources = sources;
     for (Rule rule : rules) {
       if (rule.truncationTick > 0) {
         truncations.add(rule);
@@ -75,16 +79,18 @@ public final class WithheldKeys {
 
   static WithheldKeys load(StoreView view) {
     byte[] encoded = view.get(StoreKeys.forWithheldKeys());
-    return encoded == null
-        ? NONE
-        : new WithheldKeys(
-            new WireReader(encoded)
-                .readList(
-                    reader ->
-                        new Rule(
-                            new WildcardPattern(reader.readString()),
-                            reader.readVarLong(),
-                            reader.readBoolean() ? reader.readBytes() : null)));
+    if (encoded == null) {
+      return NONE;
+    }
+    WireReader input = new WireReader(encoded);
+    return new WithheldKeys(
+        input.readList(
+            reader ->
+                new Rule(
+                    new WildcardPattern(reader.readString()),
+                    reader.readVarLong(),
+                    reader.readBoolean() ? reader.readBytes() : null)),
+        input.getRemainingBytes() == 0 ? RowSources.NONE : RowSources.decode(input));
   }
 
   void save(Mutations mutations) {
@@ -99,7 +105,21 @@ public final class WithheldKeys {
             output.writeBytes(rule.reason);
           }
         });
+    sources.encode(writer);
     mutations.put(StoreKeys.forWithheldKeys(), writer);
+  }
+
+  RowSources getSources() {
+    return sources;
+  }
+
+  /** Raises the versions of each pattern whose source changes to {@code tick}. */
+  WithheldKeys withSources(RowSources updated, long tick) {
+    WithheldKeys raised = this;
+    for (WildcardPattern pattern : sources.listChangedPatterns(updated)) {
+      raised = raised.withRule(new Rule(pattern, tick, getOwnRule(pattern).reason));
+    }
+    return new WithheldKeys(raised.rules, updated);
   }
 
   WithheldKeys withRule(Rule added) {
@@ -107,7 +127,8 @@ public final class WithheldKeys {
         Stream.concat(
                 Stream.of(added),
                 rules.stream().filter(rule -> !rule.pattern.equals(added.pattern)))
-            .toList());
+            .toList(),
+        sources);
   }
 
   /** Returns the rule of exactly {@code pattern}, or a release at tick 0 if it has none. */

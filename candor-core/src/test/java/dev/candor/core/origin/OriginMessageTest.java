@@ -27,6 +27,7 @@ class OriginMessageTest {
                 queryNanos, tick, new IdempotencyKey(1, offsetNanos, shard)),
             new OriginMessage.RepeatAnswer(
                 queryNanos, shard, OriginMessage.RepeatAnswer.Kind.WRITTEN, tick, tick),
+            new OriginMessage.CollectionCheck(queryNanos, offsetNanos, true),
             new OriginMessage.SurveyQuery(shard, queryNanos),
             new OriginMessage.SurveyAnswer(queryNanos, new Position(new Lineage(1, 2, 3), 4), tick),
             new OriginMessage.StoredRules(queryNanos, List.of(tick, offsetNanos), true, false),

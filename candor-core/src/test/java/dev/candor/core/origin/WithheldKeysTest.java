@@ -3,6 +3,10 @@ package dev.candor.core.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.CollectionType;
+import dev.candor.core.collection.RowSource;
+import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import java.util.ArrayList;
@@ -41,6 +45,38 @@ class WithheldKeysTest {
     }
     assertThat(readVersion("/other").value().version().tick()).isOne();
     assertThat(commitChanges(WithheldKeys.createRelease(PATTERN))).isEmpty();
+  }
+
+  @Test
+  void rowsCollectionsAndPushesCarryTheirSourceFromANewVersionOn() {
+    var source = new RowSource(new WildcardPattern(PATTERN), 1, 2);
+    Change row = new Change("/prices/a", RowSource.PUBLIC_TYPE, new byte[] {'1'});
+    commitChanges(
+        row,
+        new Change("/other", RowSource.PUBLIC_TYPE, new byte[] {'1'}),
+        CollectionCatalog.createChange(
+            CollectionCatalog.Source.ROUTES,
+            List.of(CollectionDefinition.forStoredKeys("/prices"))));
+    int rowId = readVersion("/prices/a").keyId();
+    int collectionId = readVersion("/prices").keyId();
+
+    assertThat(commitChanges(RowSources.createChange(List.of(source))))
+        .contains(rowId, collectionId);
+    assertThat(RowSource.parseType(readVersion("/prices/a").value().contentType()))
+        .isEqualTo(source);
+    assertThat(CollectionType.parseSources(readVersion("/prices").value().contentType()))
+        .containsExactly(source);
+    assertThat(List.of("/prices/a", "/prices"))
+        .allMatch(key -> readVersion(key).value().version().tick() == tick);
+    assertThat(readVersion("/other").value().contentType()).isEqualTo(RowSource.PUBLIC_TYPE);
+
+    commitChanges(WithheldKeys.createWithholding(PATTERN, "copying"));
+    commitChanges(WithheldKeys.createRelease(PATTERN), row);
+    assertThat(sealedChanges.getFirst().stored().value().contentType())
+        .isEqualTo(source.formatType());
+
+    assertThat(commitChanges(RowSources.createChange(List.of()))).contains(rowId);
+    assertThat(readVersion("/prices/a").value().contentType()).isEqualTo(RowSource.PUBLIC_TYPE);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.candor.core.collection.WildcardPattern;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses the settings under which a collection would miss a member, or show one to a stranger. */
 public final class CollectionRules {
-  private static final String ANYONE = "anyone";
-  private static final String WRITERS = "only writers";
+  static final String ANYONE = "anyone";
+  static final String WRITERS = "only writers";
 
   /** A collection and its members, as templates in which one variable has one value. */
   private record Pair(String setting, PathPattern keys, PathPattern members, boolean hasColumns) {}
@@ -58,25 +59,56 @@ public final class CollectionRules {
    * readers may read its members, or these tables list a collection that shows at least as much.
    */
   public boolean permitsDefinition(CollectionDefinition definition, boolean allowsAnonymous) {
+    if (permitsMembers(definition, allowsAnonymous)) {
+      return true;
+    }
     CollectionDefinition.Rows rows = definition.rows();
-    PathPattern keys = createTemplate(definition.keys(), rows == null ? null : rows.keyColumns());
-    PathPattern members =
-        createTemplate(definition.members(), rows == null ? null : rows.memberKeyColumns());
-    String unrouted = allowsAnonymous ? ANYONE : WRITERS;
-    return findLeak(keys, members, unrouted, unrouted).isEmpty()
-        || (rows != null
-            && tables.stream()
-                .filter(table -> table.key().getSegments().equals(members.getSegments()))
-                .flatMap(table -> table.collections().stream())
-                .filter(own -> own.key().getSegments().equals(keys.getSegments()))
-                .anyMatch(own -> showsAtLeast(own, rows)));
+    List<String> keys = createKeyTemplate(definition).getSegments();
+    List<String> members = createMemberTemplate(definition).getSegments();
+    return rows != null
+        && tables.stream()
+            .filter(table -> table.key().getSegments().equals(members))
+            .flatMap(table -> table.collections().stream())
+            .filter(own -> own.key().getSegments().equals(keys))
+            .anyMatch(own -> showsAtLeast(own, rows));
   }
 
-  /** The order of {@code rows} ends with the primary key, which the settings do not name. */
+  /** Returns whether every reader of a collection of {@code definition} may read its members. */
+  public boolean permitsMembers(CollectionDefinition definition, boolean allowsAnonymous) {
+    String unrouted = allowsAnonymous ? ANYONE : WRITERS;
+    return findLeak(
+            createKeyTemplate(definition), createMemberTemplate(definition), unrouted, unrouted)
+        .isEmpty();
+  }
+
+  private static PathPattern createKeyTemplate(CollectionDefinition definition) {
+    CollectionDefinition.Rows rows = definition.rows();
+    return createTemplate(definition.keys(), rows == null ? null : rows.keyColumns());
+  }
+
+  private static PathPattern createMemberTemplate(CollectionDefinition definition) {
+    CollectionDefinition.Rows rows = definition.rows();
+    return createTemplate(definition.members(), rows == null ? null : rows.memberKeyColumns());
+  }
+
+  /** Returns the path and the readers of each route that decides on a key of {@code keys}. */
+  List<Map.Entry<String, String>> listReadersByRoute(
+      WildcardPattern keys, boolean allowsAnonymous) {
+    PathPattern template = createTemplate(keys, null);
+    return listRoutes(template).stream()
+        .map(
+            route ->
+                route
+                    .map(
+                        found ->
+                            Map.entry(found.path().toString(), describeReaders(found, template)))
+                    .orElse(Map.entry("", allowsAnonymous ? ANYONE : WRITERS)))
+        .toList();
+  }
+
   private static boolean showsAtLeast(CollectionConfig own, CollectionDefinition.Rows rows) {
     List<CollectionConfig.OrderTerm> order =
-        rows.order().stream()
-            .limit(own.orderBy().size())
+        rows.listOrderTerms().stream()
             .map(column -> new CollectionConfig.OrderTerm(column.name(), column.isDescending()))
             .toList();
     return !rows.columns().isEmpty()
@@ -177,22 +209,28 @@ public final class CollectionRules {
     return Optional.empty();
   }
 
-  /** Describes each route that can be the first to match a key of {@code template}, or none. */
   private Set<String> describeRoutes(
       PathPattern template, Function<Optional<RouteConfig>, String> describer) {
-    Set<String> descriptions = new HashSet<>();
+    return listRoutes(template).stream()
+        .map(describer)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Returns each route that can be the first to match a key of {@code template}, or none. */
+  private List<Optional<RouteConfig>> listRoutes(PathPattern template) {
+    List<Optional<RouteConfig>> found = new ArrayList<>();
     KeyTemplate keys = new KeyTemplate(template);
     for (RouteConfig route : routes) {
       if (keys.overlaps(route.path())) {
-        descriptions.add(describer.apply(Optional.of(route)));
+        found.add(Optional.of(route));
         // Only a wildcard matches "*", so such a route covers every key.
         if (route.path().matches(keys.formatWildcards())) {
-          return descriptions;
+          return found;
         }
       }
     }
-    descriptions.add(describer.apply(Optional.empty()));
-    return descriptions;
+    found.add(Optional.empty());
+    return found;
   }
 
   private static String describePlacement(Optional<RouteConfig> route, PathPattern template) {

@@ -28,7 +28,9 @@ public final class Compression {
         && switch (contentType) {
           case "", "application/octet-stream" -> false;
           case "application/json", "text/plain" -> true;
-          default -> TEXT_TYPE.matcher(contentType).lookingAt();
+          default ->
+              contentType.startsWith("application/json;")
+                  || TEXT_TYPE.matcher(contentType).lookingAt();
         };
   }
 

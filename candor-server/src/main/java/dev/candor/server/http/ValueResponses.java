@@ -1,6 +1,7 @@
 package dev.candor.server.http;
 
 import dev.candor.core.collection.CollectionType;
+import dev.candor.core.collection.RowSource;
 import dev.candor.core.fill.Value;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -74,6 +75,9 @@ public final class ValueResponses {
     }
     if (CollectionType.isCollection(value.contentType())) {
       return CollectionType.PUBLIC_TYPE;
+    }
+    if (RowSource.isRowType(value.contentType())) {
+      return RowSource.PUBLIC_TYPE;
     }
     return value.contentType().isEmpty() ? "application/octet-stream" : value.contentType();
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.candor.core.collection.CollectionType;
+import dev.candor.core.collection.RowSource;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.ChangeBatch;
@@ -156,6 +157,10 @@ final class BatchFormat {
     if (stripped.startsWith(CollectionType.PUBLIC_TYPE)) {
       // A watch sends such a value as splices, which reproduce only an array in canonical form.
       String detail = "the content type '" + stripped + "' is reserved for collections";
+      throw Problem.createBadRequest("malformed_content_type", detail).toException();
+    }
+    if (RowSource.isRowType(stripped)) {
+      String detail = "the content type '" + stripped + "' is reserved for PostgreSQL rows";
       throw Problem.createBadRequest("malformed_content_type", detail).toException();
     }
     return stripped;

@@ -185,7 +185,7 @@ public final class OriginServer implements ManagedNode {
   @Override
   public Runnable prepareSettings(NodeConfig reloaded) {
     PostgresSource source = localShard.getSource();
-    return source == null ? () -> {} : source.prepareReload(reloaded.postgres());
+    return source == null ? () -> {} : source.prepareReload(reloaded);
   }
 
   @Override

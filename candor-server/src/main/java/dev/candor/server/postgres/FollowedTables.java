@@ -243,6 +243,7 @@ final class FollowedTables {
   }
 
   private void publishCollections(TransactionBuffer transaction) {
+    collections.publishSources(transaction);
     if (!areCollectionsCurrent) {
       collections.publishDefinitions(listSchemas(getIndex().served), transaction);
       areCollectionsCurrent = true;

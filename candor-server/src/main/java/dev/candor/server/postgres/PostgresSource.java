@@ -42,6 +42,7 @@ public final class PostgresSource implements AutoCloseable {
   private final PostgresConfig config;
   private final Database database;
   private final PrimaryWatcher primaries;
+  private final PrivateTables privateTables;
   private final LongSupplier clock;
 
   private final SourceStatus status;
@@ -56,6 +57,7 @@ public final class PostgresSource implements AutoCloseable {
     clock = leaseClock::readNanos;
 
     primaries = new PrimaryWatcher(database, config, node.origin().shard(), clock);
+    privateTables = new PrivateTables(node);
     status = new SourceStatus(database, clock, metrics);
     GaugeWithCallback.builder()
         .name("candor_postgres_fence_age_seconds")
@@ -102,7 +104,8 @@ public final class PostgresSource implements AutoCloseable {
                 leader,
                 authority,
                 status,
-                new ChangeWeigher(config)),
+                new ChangeWeigher(config),
+                privateTables),
             lastLoop);
     lastLoop = loop;
     loop.startThread();
@@ -123,10 +126,15 @@ public final class PostgresSource implements AutoCloseable {
     }
   }
 
-  /** Returns an action that puts the hosts of {@code reloaded} in force, and does not block. */
-  public Runnable prepareReload(@Nullable PostgresConfig reloaded) {
-    PostgresConfig updated = config.withHostsOf(reloaded);
-    return () -> primaries.replaceConfig(updated);
+  /**
+   * Returns an action that applies the hosts and routes of {@code reloaded}, and does not block.
+   */
+  public Runnable prepareReload(NodeConfig reloaded) {
+    PostgresConfig updated = config.withHostsOf(reloaded.postgres());
+    return () -> {
+      primaries.replaceConfig(updated);
+      privateTables.applySettings(reloaded);
+    };
   }
 
   /** Throws a {@code ProblemException} if {@code key} belongs to a table. */

@@ -25,7 +25,8 @@ record SourceContext(
     ShardLeader leader,
     FenceAuthority authority,
     SourceStatus status,
-    ChangeWeigher weigher) {
+    ChangeWeigher weigher,
+    PrivateTables privateTables) {
   /** Returns the tables that this shard follows. */
   List<PostgresConfig.Table> listTables() {
     return new TableMapping(config, node.routes()).listTables(node.origin().shard());

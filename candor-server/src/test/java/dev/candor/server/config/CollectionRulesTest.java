@@ -8,6 +8,7 @@ import dev.candor.core.collection.CollectionType;
 import dev.candor.core.collection.SortColumn;
 import dev.candor.server.postgres.catalog.TableCollections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,7 +101,8 @@ class CollectionRulesTest {
       delimiter = '|',
       value = {
         "symbol|columns: [price, size], order_by: [price desc], limit: 5|true",
-        "symbol|columns: [size], order_by: [price desc, size], limit: 2|true",
+        "symbol|columns: [size], order_by: [price desc], limit: 2|true",
+        "symbol|columns: [size], order_by: [price desc, size], limit: 2|false",
         "symbol|columns: [price, owner], order_by: [price desc], limit: 5|false",
         "symbol|order_by: [price desc], limit: 5|false",
         "symbol|columns: [price], order_by: [price desc], limit: 6|false",
@@ -133,6 +135,33 @@ class CollectionRulesTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "''|''|owner id|true",
+        "''|price desc|owner id|false",
+        "''|id|owner id|false",
+        "price|price|serial|true",
+        "price|price, size|serial|false",
+        "price|price, owner, id|serial|false",
+        "price, serial|price|serial|false"
+      })
+  void limitedBookComparesOnlyAndAllTermsOfItsOrder(
+      String ownOrder, String committedOrder, String primaryKey, boolean isPermitted) {
+    String routes = BOOK_ROUTE + "," + ORDER_ROUTE;
+    String collection = "key: '/books/{symbol}', columns: [price], limit: 5, order_by: [%s]";
+    NodeConfig own = parseTable(routes, "/orders/{owner}/{id}", collection.formatted(ownOrder));
+    NodeConfig origin =
+        parseTable(routes, "/orders/{owner}/{id}", collection.formatted(committedOrder));
+    CollectionDefinition committed =
+        createDefinition(origin.postgres().tables().getFirst(), primaryKey.split(" "));
+
+    assertThat(
+            new CollectionRules(own.routes(), own.postgres()).permitsDefinition(committed, false))
+        .isEqualTo(isPermitted);
+  }
+
   @Test
   void jwtRouteServesADefinitionOnlyIfItsMembersHaveTheSameOwner() {
     var rules = new CollectionRules(parseSettings(OWN_ROUTE, "").routes(), null);
@@ -152,13 +181,22 @@ class CollectionRulesTest {
   }
 
   /** Returns the definition of the table's first collection, encoded and decoded. */
-  private static CollectionDefinition createDefinition(PostgresConfig.Table table) {
+  private static CollectionDefinition createDefinition(
+      PostgresConfig.Table table, String... primaryKey) {
     CollectionDefinition unordered = TableCollections.defineUnordered(table).getFirst();
     CollectionDefinition.Rows rows = unordered.rows();
+    CollectionConfig collection = table.collections().getFirst();
     List<SortColumn> order =
-        table.collections().getFirst().parseOrder().stream()
-            .map(term -> new SortColumn(term.column(), SortColumn.Type.NUMBER, term.isDescending()))
-            .toList();
+        TableCollections.markTerms(
+            table,
+            collection,
+            Stream.concat(
+                    collection.parseOrder().stream(),
+                    Stream.of(primaryKey).map(name -> new CollectionConfig.OrderTerm(name, false)))
+                .map(
+                    term ->
+                        new SortColumn(term.column(), SortColumn.Type.NUMBER, term.isDescending()))
+                .toList());
     var orderedRows =
         new CollectionDefinition.Rows(
             rows.keyColumns(), rows.memberKeyColumns(), order, rows.limit(), rows.columns(), null);

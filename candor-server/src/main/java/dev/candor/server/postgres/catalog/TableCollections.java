@@ -86,17 +86,32 @@ public final class TableCollections {
         terms.add(new CollectionConfig.OrderTerm(name, false));
       }
     }
-    return terms.stream()
-        .map(
-            term -> {
-              SortColumn.Type type =
-                  findSortType(Objects.requireNonNull(columnsByName.get(term.column())));
-              return new SortColumn(
-                  term.column(),
-                  Objects.requireNonNullElse(type, SortColumn.Type.TEXT),
-                  term.isDescending());
-            })
-        .toList();
+    List<SortColumn> order = new ArrayList<>();
+    for (CollectionConfig.OrderTerm term : terms) {
+      SortColumn.Type type = findSortType(Objects.requireNonNull(columnsByName.get(term.column())));
+      order.add(
+          new SortColumn(
+              term.column(),
+              Objects.requireNonNullElse(type, SortColumn.Type.TEXT),
+              term.isDescending()));
+    }
+    return markTerms(table.mapping(), collection, order);
+  }
+
+  /** Lets a node that does not know the primary key compare {@code order_by} with its own. */
+  public static List<SortColumn> markTerms(
+      PostgresConfig.Table mapping, CollectionConfig collection, List<SortColumn> order) {
+    int termCount = collection.orderBy().size();
+    List<String> defaultNames =
+        Objects.requireNonNull(createDefinition(mapping, collection, order, null).rows())
+            .listDefaultTieBreakers();
+    List<SortColumn> marked = new ArrayList<>(order);
+    if (collection.limit() != null
+        && !collection.columns().isEmpty()
+        && !order.stream().skip(termCount).map(SortColumn::name).toList().equals(defaultNames)) {
+      marked.add(termCount, CollectionDefinition.Rows.END_OF_TERMS);
+    }
+    return List.copyOf(marked);
   }
 
   private static SortColumn.@Nullable Type findSortType(TableSchema.Column column) {

@@ -1,0 +1,65 @@
+package dev.candor.server.config;
+
+import dev.candor.core.collection.RowSource;
+import dev.candor.core.collection.WildcardPattern;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Relates the {@link RowSource} of a table's rows to one settings file. */
+public final class TableAccess {
+  private final CollectionRules rules;
+  private final List<PostgresConfig.Table> tables;
+  private final boolean allowsAnonymous;
+
+  public TableAccess(
+      List<RouteConfig> routes, @Nullable PostgresConfig postgres, boolean allowsAnonymous) {
+    rules = new CollectionRules(routes, postgres);
+    tables = postgres == null ? List.of() : postgres.tables();
+    this.allowsAnonymous = allowsAnonymous;
+  }
+
+  /** Returns whether these settings map the rows of {@code table} to the same keys and bodies. */
+  public boolean hasTable(PostgresConfig.Table table) {
+    return tables.stream()
+        .anyMatch(
+            own ->
+                own.table().equals(table.table())
+                    && own.key().getSegments().equals(table.key().getSegments())
+                    && own.columns().equals(table.columns()));
+  }
+
+  /** Returns null if anyone may read every row of {@code table}. */
+  public @Nullable RowSource findSource(PostgresConfig.Table table) {
+    WildcardPattern keys = formatKeys(table);
+    List<Map.Entry<String, String>> readers = rules.listReadersByRoute(keys, allowsAnonymous);
+    return hasOnlyReaders(readers, CollectionRules.ANYONE)
+        ? null
+        : new RowSource(keys, table.table().hashCode(), readers.toString().hashCode());
+  }
+
+  /** Returns whether these settings map the table of {@code source} to its keys. */
+  public boolean listsTable(RowSource source) {
+    return tables.stream()
+        .anyMatch(
+            table ->
+                table.table().hashCode() == source.tableHash()
+                    && formatKeys(table).equals(source.keys()));
+  }
+
+  /** Returns whether these routes admit no reader of the rows whom their shard's routes refuse. */
+  public boolean keepsAccess(RowSource source) {
+    List<Map.Entry<String, String>> readers =
+        rules.listReadersByRoute(source.keys(), allowsAnonymous);
+    return readers.toString().hashCode() == source.accessHash()
+        || hasOnlyReaders(readers, CollectionRules.WRITERS);
+  }
+
+  private static boolean hasOnlyReaders(List<Map.Entry<String, String>> readers, String expected) {
+    return readers.stream().map(Map.Entry::getValue).allMatch(expected::equals);
+  }
+
+  private static WildcardPattern formatKeys(PostgresConfig.Table table) {
+    return new WildcardPattern(new KeyTemplate(table.key()).formatWildcards());
+  }
+}
