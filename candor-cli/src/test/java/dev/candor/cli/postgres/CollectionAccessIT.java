@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * One rollout opens the routes of three collections and a table. It removes one collection, and
- * narrows another and the table, which the third lists.
+ * narrows another and the table, which the third lists. It also replaces a table and opens that.
  */
 @Timeout(180)
 class CollectionAccessIT {
@@ -40,6 +40,7 @@ class CollectionAccessIT {
             key: /users/{team}/{id}
             columns: [%5$s]
             collections: [{key: '/teams/{team}'}]
+          - {table: %6$s, key: '/people/{id}'}
       access: {jwt: {jwks_file: %2$s, issuer: login, audience: candor}}
       routes:
         - {path: '/carts/{user}', access: %3$s, collection: %4$s}
@@ -48,6 +49,7 @@ class CollectionAccessIT {
         - {path: '/books/{symbol}', access: %3$s}
         - {path: '/users/{team}/*', access: %3$s}
         - {path: '/teams/{team}', access: %3$s}
+        - {path: '/people/{id}', access: %3$s}
       """;
 
   @Test
@@ -63,11 +65,15 @@ class CollectionAccessIT {
           CREATE TABLE orders (account text, id int, symbol text, price int, PRIMARY KEY (account, id));
           INSERT INTO orders VALUES ('secret', 1, 'A', 5);
           CREATE TABLE users (id int, team int, email text, PRIMARY KEY (team, id));
-          INSERT INTO users VALUES (1, 1, 'secret')
+          INSERT INTO users VALUES (1, 1, 'secret');
+          CREATE TABLE staff (id int PRIMARY KEY, name text);
+          INSERT INTO staff VALUES (1, 'secret');
+          CREATE TABLE authors (id int PRIMARY KEY, name text);
+          INSERT INTO authors VALUES (1, 'known')
           """);
       List<TestDatabase> databases = List.of(database);
       String privateSettings =
-          SETTINGS.formatted("account, price", keyFile, "jwt", true, "id, team, email");
+          SETTINGS.formatted("account, price", keyFile, "jwt", true, "id, team, email", "staff");
       Path config = PostgresCluster.writeConfig(directory, databases, "postgres", privateSettings);
       try (var cluster = PostgresCluster.start(config, 1, 1);
           var edge =
@@ -77,14 +83,16 @@ class CollectionAccessIT {
         cluster.awaitAllTables();
         assertThat(edge.get("/books/A").statusCode()).isEqualTo(401);
 
-        String publicSettings = SETTINGS.formatted("price", keyFile, "public", false, "id, team");
+        String publicSettings =
+            SETTINGS.formatted("price", keyFile, "public", false, "id, team", "authors");
         PostgresCluster.writeConfig(directory, databases, "postgres", publicSettings);
         edge.writeSettings("region: other\n" + Files.readString(config));
         edge.sendSighup();
-        await().until(() -> edge.readLog().contains("Reloaded 6 routes"));
+        await().until(() -> edge.readLog().contains("Reloaded 7 routes"));
         assertSoftly(
             softly -> {
-              for (String key : List.of("/books/A", "/carts/alice", "/users/1/1", "/teams/1")) {
+              for (String key :
+                  List.of("/books/A", "/carts/alice", "/users/1/1", "/teams/1", "/people/1")) {
                 softly.check(() -> assertRefusedOnEveryPath(edge, key));
               }
             });
@@ -92,9 +100,10 @@ class CollectionAccessIT {
         // A reload replaces an origin's routes, but not its tables.
         ClusterManifest.Node origin = nodes.getOrigin(0);
         Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + origin.pid()));
-        await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 6 routes"));
+        await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 7 routes"));
         assertRefused(nodes.get(origin, "/books/A"));
         assertRefused(nodes.get(origin, "/users/1/1"));
+        assertRefused(nodes.get(origin, "/people/1"));
 
         nodes.getControl().stopNode(origin.name());
         nodes.getControl().startNode(origin.name());
@@ -102,6 +111,7 @@ class CollectionAccessIT {
         assertThat(book.body()).isEqualTo("[{\"price\":5}]");
         assertThat(book.headers().firstValue("Content-Type"))
             .contains("application/json; candor=collection");
+        assertThat(awaitServed(edge, "/people/1").body()).contains("known");
         assertThat(edge.get("/carts/alice").statusCode()).isEqualTo(404);
         assertThat(awaitServed(edge, "/users/1/1").body()).isEqualTo("{\"id\":1,\"team\":1}");
         assertThat(awaitServed(edge, "/teams/1").body()).isEqualTo("[{\"id\":1,\"team\":1}]");

@@ -54,6 +54,7 @@ public final class OriginNode implements StateMachine {
   private final SealedShard sealedShard = new SealedShard();
   private final StartupWait startupWait;
   private final ServingLeaderProbe leaderProbe;
+  private final CollectionAgreement routeCollections;
   private final ShardSurvey survey;
   private final HistoryConfirmation confirmation;
   private @Nullable Leadership leadership;
@@ -67,8 +68,6 @@ public final class OriginNode implements StateMachine {
 
   /** The last time passed in, for calls that have none. An earlier stamp is always safe. */
   private long lastNanos = Stamps.NONE;
-
-  private List<CollectionDefinition> routeCollections = List.of();
 
   public OriginNode(
       Peer self,
@@ -90,6 +89,7 @@ public final class OriginNode implements StateMachine {
             peerClocks,
             sealedShard,
             settings.broadcast());
+    routeCollections = new CollectionAgreement(self.address(), settings.shard(), topology, network);
     context =
         new ShardContext(
             settings.shard(),
@@ -98,7 +98,7 @@ public final class OriginNode implements StateMachine {
             shard -> topology.getOrigin(shard, getLeaderIndex(shard)),
             new TickClock(settings),
             () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
-            () -> routeCollections,
+            routeCollections::findAgreedDefinitions,
             this::onSealed);
     leaders = new LeaderDirectory(self.address(), context);
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
@@ -112,6 +112,7 @@ public final class OriginNode implements StateMachine {
   /** Begins an epoch on {@code storage}, which must show every commit of earlier leaders. */
   public void startLeading(Storage storage, StampAuthority authority) {
     stopLeading();
+    routeCollections.forgetConfirmations();
     leadership =
         new Leadership(
             context,
@@ -252,9 +253,12 @@ public final class OriginNode implements StateMachine {
     fillService.setPushPolicies(pushPolicies);
   }
 
-  /** Sets the collections of stored keys, which the leader commits within half a second. */
+  /**
+   * Sets the collections of stored keys. A leader commits its own within half a second, once a
+   * majority of the voters has the same.
+   */
   public void setRouteCollections(List<CollectionDefinition> definitions) {
-    routeCollections = definitions;
+    routeCollections.setDefinitions(definitions);
   }
 
   public FillService getFillService() {
@@ -330,6 +334,9 @@ public final class OriginNode implements StateMachine {
   @Override
   public long poll(long nowNanos) {
     lastNanos = nowNanos;
+    if (leadership != null) {
+      routeCollections.queryVoters(nowNanos);
+    }
     long deadlineNanos = startupWait.poll(leadership != null, nowNanos);
     if (leadership != null
         && leadership.isAcceptanceDue()
@@ -447,6 +454,8 @@ public final class OriginNode implements StateMachine {
       long jumpedTick = EpochChain.addLossJumps(context.clock().getTick(nowNanos), answer.tick());
       sealedShard.onSeenPosition(sender, answer.seenPosition(), jumpedTick, nowNanos);
       survey.recordAnswer(sender.address(), answer.queryNanos());
+    } else if (message instanceof OriginMessage.CollectionCheck check) {
+      routeCollections.onCheck(sender.address(), check, nowNanos);
     } else if (message instanceof OriginMessage.ChainQuery) {
       sendChain(sender, nowNanos);
     } else if (message instanceof OriginMessage.ChainReport report

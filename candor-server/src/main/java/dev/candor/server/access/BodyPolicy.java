@@ -33,6 +33,7 @@ public final class BodyPolicy {
   private final CollectionRules rules;
   private final @Nullable BodyPolicy other;
   private final ListedColumns columns;
+  private final RowSourcePolicy sources;
   private final boolean allowsAnonymous;
   private final Map<String, Verdict> verdictsByContentType = new ConcurrentHashMap<>();
 
@@ -49,12 +50,16 @@ public final class BodyPolicy {
     this.other = other;
     rules = new CollectionRules(routes, postgres);
     columns = new ListedColumns(postgres == null ? List.of() : postgres.tables());
+    sources = new RowSourcePolicy(routes, postgres, allowsAnonymous);
     this.allowsAnonymous = allowsAnonymous;
   }
 
   /** Returns null unless these routes would leak a part of {@code value}. */
   public ReadResult.@Nullable Refused findRefusal(String key, Value value) {
     String reason = findReason(key, value);
+    if (reason == null && !sources.permitsType(value.contentType())) {
+      reason = "the stored rows are from another table" + REMEDY;
+    }
     if (reason == null) {
       return other == null ? null : other.findRefusal(key, value);
     }

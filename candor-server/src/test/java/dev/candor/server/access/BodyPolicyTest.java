@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.client.Version;
 import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.collection.CollectionType;
+import dev.candor.core.collection.RowSource;
+import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.fill.Value;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.config.TableAccess;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +73,57 @@ class BodyPolicyTest {
     var value = new Value(new Version(0, 1, 0), type, body.getBytes(StandardCharsets.UTF_8));
 
     assertThat(policy.findRefusal(key, value) == null).isEqualTo(isPermitted);
+  }
+
+  /** The shard has the table users, whose rows only their owners may read. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          access: public           | {table: users, key: '/users/{id}'}       | true
+          access: public           | {table: profiles, key: '/users/{id}'}    | false
+          access: public           | {table: users, key: '/people/{id}'}      | false
+          access: public           |                                          | false
+          access: jwt, claim: team |                                          | false
+          access: jwt              | {table: profiles, key: '/users/{id}'}    | true
+          access: jwt              |                                          | true
+          """)
+  void privateRowNeedsItsTableOrItsAccessInTheNodesSettings(
+      String access, String table, boolean isPermitted) {
+    NodeConfig origin = parseSettings("access: jwt", "{table: users, key: '/users/{id}'}");
+    RowSource source =
+        new TableAccess(origin.routes(), origin.postgres(), false)
+            .findSource(origin.postgres().tables().getFirst());
+    NodeConfig edge = parseSettings(access, table);
+    var edgePolicy = new BodyPolicy(edge.routes(), edge.postgres(), false);
+    var row = new Value(new Version(0, 1, 0), source.formatType(), new byte[] {'{', '}'});
+    var rows =
+        new CollectionDefinition.Rows(
+            List.of("id"),
+            List.of("id"),
+            List.of(),
+            CollectionDefinition.NO_LIMIT,
+            List.of(),
+            null);
+    var definition =
+        new CollectionDefinition(new WildcardPattern("/users/*/all"), source.keys(), rows);
+    var collection =
+        new Value(
+            row.version(),
+            CollectionType.formatType(definition, List.of(source)),
+            new byte[] {'[', ']'});
+
+    assertThat(edgePolicy.findRefusal("/users/1", row) == null).isEqualTo(isPermitted);
+    assertThat(edgePolicy.findRefusal("/users/1/all", collection) == null).isEqualTo(isPermitted);
+  }
+
+  private static NodeConfig parseSettings(String access, String table) {
+    return ConfigLoader.parse(
+        "routes: [{path: '/users/{id}/**', %s}]\n".formatted(access)
+            + (table == null
+                ? ""
+                : "postgres: {shards: ['jdbc:postgresql://a/db'], tables: [%s]}".formatted(table)));
   }
 
   private static Value createRow(String body) {
