@@ -97,13 +97,15 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
             && position.tick() <= successor.startTick;
       }
     }
-    // An epoch that this chain lacks is no loss if it had no writes.
+    // An epoch that this chain lacks is no loss if it had no writes. Bases can collide, but an
+    // epoch cannot have begun on writes that followed its ticks.
     return lineage.incarnation() == incarnation
         && links.stream()
             .anyMatch(
                 link ->
                     lineage.hasBaseOf(link.epoch)
                         && lineage.writeCount() == link.startWriteCount
+                        && link.inheritedTick <= position.tick()
                         && position.tick() <= link.startTick);
   }
 
@@ -140,6 +142,7 @@ public record EpochChain(long incarnation, List<Link> links, List<ColdStart> col
       Link link = links.get(index);
       if (link.startWriteCount <= writeCount
           && writeCount <= links.get(index + 1).startWriteCount
+          && (writeCount == link.startWriteCount || link.startTick <= position.tick())
           && position
               .lineage()
               .hasBaseOf(

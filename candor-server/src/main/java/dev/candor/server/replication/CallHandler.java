@@ -45,6 +45,8 @@ final class CallHandler implements ReplicaLinks.Handler {
 
     LogBounds getSyncedBounds();
 
+    long getCommitIndex();
+
     /** Throws unless the log is synced up to {@code index}. */
     void checkSynced(long index) throws IOException;
 
@@ -93,7 +95,12 @@ final class CallHandler implements ReplicaLinks.Handler {
     if (type == RaftTransport.PROBE) {
       ReplicaProbe probe = ReplicaProbe.decode(payload);
       electionTimer.recordView(probe.leaderView());
-      return gate.answerProbe(probe, disk::getBounds, fitness.getAsInt(), electionTimer.getView())
+      return gate.answerProbe(
+              probe,
+              disk::getBounds,
+              Math.max(0, disk.getCommitIndex()),
+              fitness.getAsInt(),
+              electionTimer.getView())
           .encode();
     }
     callLock.lock();

@@ -398,6 +398,11 @@ final class RaftReplica implements AutoCloseable {
           "problem",
           "this replica is its shard's only voter, and its log is missing; restore a backup");
     }
+    if (gate.isNewestLogAbandoned()) {
+      details.put(
+          "problem",
+          "the replicas with the highest log_position lack entries that the one with the highest applied_index has committed, so their disks are old. Start each of them on its current directory or on an empty one");
+    }
     String loss = findLoss();
     if (loss != null) {
       details.put("problem", loss);

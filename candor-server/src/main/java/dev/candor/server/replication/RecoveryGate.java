@@ -134,7 +134,11 @@ final class RecoveryGate {
   }
 
   ReplicaReport answerProbe(
-      ReplicaProbe probe, Supplier<LogBounds> disk, int fitness, LeaderView leaderView) {
+      ReplicaProbe probe,
+      Supplier<LogBounds> disk,
+      long commitIndex,
+      int fitness,
+      LeaderView leaderView) {
     State state;
     ReplicaReport.Evidence evidence;
     synchronized (this) {
@@ -158,7 +162,8 @@ final class RecoveryGate {
           memory.getPeerId(probe.senderIndex()),
           isLeaving,
           fitness,
-          leaderView);
+          leaderView,
+          commitIndex);
     }
   }
 
@@ -290,6 +295,17 @@ final class RecoveryGate {
                 || isLongestLogIncomplete(longest.lastEntry()))
         ? lostEntries.getLast()
         : null;
+  }
+
+  /**
+   * Returns whether the log that would win an election lacks entries that a peer has committed. A
+   * majority on old disks has then held an election, and stopped before it committed its branch.
+   */
+  synchronized boolean isNewestLogAbandoned() {
+    long lastIndex = combineReports(lastDisk).lastEntry().getIndex();
+    return memory.getBounds() == null
+        && hasAllReports()
+        && streamVoterReports().anyMatch(report -> report.commitIndex() > lastIndex);
   }
 
   /** Makes every replica give up the result of {@link #findLostEntry}. False if there is none. */
@@ -448,7 +464,8 @@ final class RecoveryGate {
     boolean hasLeader =
         currentReports.stream()
             .anyMatch(report -> report.evidence().leaderTerm() == reported.term());
-    if (hasAllReports() || (currentReports.size() >= latestQuorum.getMajority() && hasLeader)) {
+    if ((hasAllReports() && !isNewestLogAbandoned())
+        || (currentReports.size() >= latestQuorum.getMajority() && hasLeader)) {
       return reported;
     }
     long confirmationCount =

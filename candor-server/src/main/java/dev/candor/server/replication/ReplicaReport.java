@@ -9,6 +9,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param registeredMemoryId the {@link VolatileReplicaState} that the probe's sender last
  *     registered, or 0
+ * @param commitIndex an index up to which its log is committed; 0 from release 0.10.0
  * @param isLeaving whether the replica is about to stop
  * @param fitness see {@link LeaderFitness}
  */
@@ -19,7 +20,8 @@ record ReplicaReport(
     long registeredMemoryId,
     boolean isLeaving,
     int fitness,
-    LeaderView leaderView) {
+    LeaderView leaderView,
+    long commitIndex) {
   /**
    * What the sender knows beyond its disk. An unknown value is 0, or {@link LogBounds#NO_ENTRY}.
    *
@@ -46,7 +48,8 @@ record ReplicaReport(
         reader.readLong(),
         reader.readBoolean(),
         reader.readVarInt(Integer.MAX_VALUE) + LeaderFitness.IN_CONFLICT,
-        reader.readEnum(LeaderView.values()));
+        reader.readEnum(LeaderView.values()),
+        reader.getRemainingBytes() > 0 ? reader.readVarLong() : 0);
   }
 
   byte[] encode() {
@@ -61,6 +64,7 @@ record ReplicaReport(
     writer.writeBoolean(isLeaving);
     writer.writeVarLong((long) fitness - LeaderFitness.IN_CONFLICT);
     writer.writeEnum(leaderView);
+    writer.writeVarLong(commitIndex);
     return writer.toByteArray();
   }
 

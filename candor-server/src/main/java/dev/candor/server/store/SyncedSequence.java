@@ -5,17 +5,15 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A lower bound on what a single copy has synced, in a file beside its {@link WriteAheadLog}. A
  * replay stops at the first invalid record, and only this bound tells damage from a write that a
- * power cut interrupted. The file is synced once a second, which keeps a second sync out of most
- * commits. Thread-safe.
+ * power cut interrupted. The bound is synced after its record, and before the acknowledgement.
+ * Thread-safe.
  */
 final class SyncedSequence implements Closeable {
   private static final String FILE_NAME = "synced-sequence";
-  private static final long SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * Each field is 0 if it is not recorded.
@@ -32,7 +30,6 @@ final class SyncedSequence implements Closeable {
   /** An interrupt would close a {@code FileChannel}. */
   private final RandomAccessFile file;
 
-  private long syncNanos = System.nanoTime();
   private long writtenIndex;
 
   SyncedSequence(Path storeDirectory) throws IOException {
@@ -52,20 +49,11 @@ final class SyncedSequence implements Closeable {
       file.write(ByteBuffer.allocate(2 * Long.BYTES).putLong(0).putLong(batchIndex).array());
       writtenIndex = batchIndex;
     }
-    if (System.nanoTime() - syncNanos > SYNC_INTERVAL_NANOS) {
-      sync();
-      syncNanos = System.nanoTime();
-    }
-  }
-
-  void sync() throws IOException {
     file.getFD().sync();
   }
 
   @Override
   public void close() throws IOException {
-    try (file) {
-      sync();
-    }
+    file.close();
   }
 }

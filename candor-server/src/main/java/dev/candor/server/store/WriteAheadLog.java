@@ -119,7 +119,6 @@ final class WriteAheadLog implements Closeable {
     if (!firstIndexes.isEmpty()) {
       // Only the bound would then show that a damaged MANIFEST lacks these commits.
       syncedSequence.raiseBound(index);
-      syncedSequence.sync();
     }
     for (long firstIndex : firstIndexes) {
       Files.delete(resolveSegment(firstIndex));

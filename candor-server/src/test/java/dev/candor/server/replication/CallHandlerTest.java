@@ -68,6 +68,11 @@ class CallHandlerTest {
     }
 
     @Override
+    public long getCommitIndex() {
+      return 0;
+    }
+
+    @Override
     public LogBounds getSyncedBounds() {
       return getBounds();
     }

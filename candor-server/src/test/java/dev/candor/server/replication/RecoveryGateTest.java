@@ -32,6 +32,7 @@ class RecoveryGateTest {
     final RecoveryGate gate;
     LogBounds disk;
     Quorum quorum;
+    long commitIndex;
 
     Run(int replicaCount, int index, String hostName, long term, long lastIndex)
         throws IOException {
@@ -46,7 +47,11 @@ class RecoveryGateTest {
         gate.update(
             peer.index,
             peer.gate.answerProbe(
-                gate.createProbe(index, LeaderView.NONE), () -> peer.disk, 0, LeaderView.NONE),
+                gate.createProbe(index, LeaderView.NONE),
+                () -> peer.disk,
+                peer.commitIndex,
+                0,
+                LeaderView.NONE),
             disk);
       }
       return gate.getState();
@@ -62,6 +67,20 @@ class RecoveryGateTest {
       reply.getServerReplyBuilder().setReplyId(ReplicaGroup.toPeerId(index).toByteString());
       return VoteReply.decode(new VoteReply(gate.listMemoryIds(index), reply.build()).encode());
     }
+  }
+
+  /** The old disks have the first entry of a later term, but no branch. */
+  @ParameterizedTest
+  @CsvSource({"11, CURRENT", "12, RECOVERING"})
+  void interruptedElectionOfOldDisksOutranksNoCommittedEntry(long commitIndex, State expectedState)
+      throws IOException {
+    Run firstOld = new Run(3, 0, "a", 1 << 21, 11);
+    Run secondOld = new Run(3, 1, "b", 1 << 21, 11);
+    Run current = new Run(3, 2, "c", 2, commitIndex + 2);
+    current.commitIndex = commitIndex;
+
+    assertThat(firstOld.probePeers(secondOld, current)).isEqualTo(expectedState);
+    assertThat(secondOld.probePeers(firstOld, current)).isEqualTo(expectedState);
   }
 
   @Test

@@ -62,7 +62,8 @@ class ReplicationCodecTest {
             memoryId,
             index % 2 == 0,
             (int) (term % 40) + LeaderFitness.IN_CONFLICT,
-            leaderView);
+            leaderView,
+            index);
     var probe =
         new ReplicaProbe(
             (int) (index % 5),

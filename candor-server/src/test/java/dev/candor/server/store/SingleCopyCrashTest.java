@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreSnapshot;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -74,6 +75,15 @@ class SingleCopyCrashTest {
     assertThat(restartAndListKeys()).containsExactly(1, 2);
     writeKey(4);
     assertThat(restartAndListKeys()).containsExactly(1, 2, 4);
+  }
+
+  /** Otherwise damage in an acknowledged record could pass as a power cut during its append. */
+  @Test
+  void eachCommitSyncsItsBound() throws IOException {
+    try (var bound = new SyncedSequence(storeDirectory);
+        var _ = FileDamage.failSyncs(storeDirectory.resolve(BOUND_FILE), "EIO", 1)) {
+      assertThatThrownBy(() -> bound.raiseBound(3)).isInstanceOf(SyncFailedException.class);
+    }
   }
 
   @Test
