@@ -249,7 +249,7 @@ async def measure_watches(cluster: Cluster, options: argparse.Namespace) -> None
     for index in range(options.watchers):
         connection = await connect_cleartext(edge)
         query = f"key=/own/{index}&key=/shared/{index % options.shared_keys}"
-        connection[1].write(f"GET /_candor/watch?{query} HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
+        connection[1].write(f"GET /_candor/watch?checks_age&{query} HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
         tasks.append(asyncio.create_task(follow_events(connection)))
     await asyncio.sleep(5)
     for round_index in range(-1, options.rounds):

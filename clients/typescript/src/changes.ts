@@ -27,7 +27,7 @@ function applySplices(entry: Entry, { version, splices }: CollectionJson): Entry
     [previousIndex, length] = [keptEnd + remove, index + insert.length];
   }
   runs.push(previous.slice(previousIndex));
-  return new Entry(entry.key, version, `[${runs.flat().join()}]`);
+  return new Entry(entry.key, version, `[${runs.flat().join()}]`, entry.contentType);
 }
 
 /** Keeps each element's text, which JSON.parse would not: it rounds large numbers. */

@@ -70,6 +70,7 @@ export class Snapshot {
 interface EntryJson {
   key: string;
   version: string;
+  content_type?: string;
   value?: string | null;
   value_base64?: string;
 }
@@ -77,13 +78,14 @@ interface EntryJson {
 /** Parses the body of a snapshot, or the data of a watch's event. */
 export function parseEntries(json: string): Entry[] {
   return (JSON.parse(json) as { entries: EntryJson[] }).entries.map(
-    ({ key, version, value = null, value_base64: base64 }) =>
+    ({ key, version, content_type: contentType, value = null, value_base64: base64 }) =>
       new Entry(
         key,
         version,
         base64 === undefined
           ? value
           : Uint8Array.from(atob(base64), (octet) => octet.charCodeAt(0)),
+        contentType,
       ),
   );
 }

@@ -25,7 +25,7 @@ export class ConflictError extends CandorError {
   }
 }
 
-/** Every node refused or was unreachable, and nothing was written. */
+/** No node served a read until the timeout, or a write was never sent. Nothing was written. */
 export class UnavailableError extends CandorError {
   override name = "UnavailableError";
 

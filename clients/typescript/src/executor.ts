@@ -91,7 +91,8 @@ export class Executor {
       )) {
         headers.set(name, value);
       }
-      const answer = await this.#followRedirects(request, headers, node, expiryMs).catch(
+      const progress = { isAnswered: false };
+      const answer = await this.#followRedirects(request, headers, node, expiryMs, progress).catch(
         (exception: unknown) => wrapException(description, exception),
       );
       if (!(answer instanceof CandorError)) {
@@ -122,7 +123,7 @@ export class Executor {
         // A repeat gets the answer of the attempt that arrived first.
         throw new ConflictError(failure);
       }
-      if (attempts?.canTakeEffect && mayHaveTakenEffect(failure)) {
+      if (attempts?.canTakeEffect && mayHaveTakenEffect(failure, progress.isAnswered)) {
         attempts.recordUnknownOutcome();
       }
       // A node's own explanation says more than a later connection error.
@@ -189,10 +190,12 @@ export class Executor {
     headers: Headers,
     firstNode: string,
     expiryMs: number,
+    progress: { isAnswered: boolean },
   ): Promise<Answer> {
     const signal = AbortSignal.timeout(Math.max(1, Math.ceil(expiryMs - performance.now())));
     for (let node = firstNode, redirectCount = 0; ; redirectCount++) {
       const response = await this.sendRequest(request, headers, node, signal);
+      progress.isAnswered = true;
       const body = new Uint8Array(await response.arrayBuffer());
       // A browser hides the target of a redirect, so the call tries the next node instead.
       const status = response.type === "opaqueredirect" ? 307 : response.status;
@@ -234,13 +237,15 @@ function isSuccess(request: NodeRequest, { status, headers }: Answer): boolean {
   );
 }
 
-function mayHaveTakenEffect(failure: CandorError): boolean {
-  if (failure.status === 0) {
-    const code = (failure.cause as { cause?: { code?: string } } | undefined)?.cause?.code;
-    return !CONNECT_ERROR_CODES.has(code ?? "");
-  }
-  // A proxy also answers 503 when it loses the response to a request that it has delivered.
-  return failure.status >= 500 && !(failure.status === 503 && failure.problemCause !== "");
+/**
+ * A proxy that loses an answer may repeat the request, so neither a redirect nor a refusal says
+ * anything about its first copy.
+ */
+function mayHaveTakenEffect(failure: CandorError, isAnswered: boolean): boolean {
+  const code = (failure.cause as { cause?: { code?: string } } | undefined)?.cause?.code;
+  return isAnswered
+    ? isTransientStatus(failure.status) || failure.status >= 500
+    : !CONNECT_ERROR_CODES.has(code ?? "");
 }
 
 /** The tick of a session's fence, also of another process's, can be in the near future. */

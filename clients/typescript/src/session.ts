@@ -4,6 +4,7 @@ import { OutcomeUnknownError } from "./errors.js";
 import { type Answer, getAnswerVersions, type NodeRequest, sleep } from "./executor.js";
 import { formatKeyParameters, normalizeKey, RESERVED_PREFIX } from "./keys.js";
 import { mergeVersions, parseVersion, WHOLE_TICK_INDEX } from "./versions.js";
+import { VersionFloors } from "./version-floors.js";
 import { Watch, type WatchListener } from "./watch.js";
 import { WriteAttempts } from "./write-attempts.js";
 
@@ -25,6 +26,7 @@ export interface WriteOptions {
  */
 export class Session {
   readonly #cluster: Cluster;
+  readonly #watchFloors = new Set<VersionFloors>();
   #seenVersions: string;
 
   /** The last tick at which a write of unknown outcome can have taken effect, or 0. */
@@ -55,9 +57,12 @@ export class Session {
     const normalized = normalizeKey(key);
     const answer = await this.#sendRead(normalized);
     const version = getAnswerVersions(answer);
-    return answer.status === 404
-      ? new Entry(normalized, version, null)
-      : new Entry(normalized, version, answer.body, answer.headers.get("Content-Type") ?? "");
+    const entry =
+      answer.status === 404
+        ? new Entry(normalized, version, null)
+        : new Entry(normalized, version, answer.body, answer.headers.get("Content-Type") ?? "");
+    this.#recordReads([entry]);
+    return entry;
   }
 
   /** Reads up to 256 keys so that no entry is older than the past of another. */
@@ -66,20 +71,28 @@ export class Session {
       return new Snapshot([]);
     }
     const answer = await this.#sendRead(`${RESERVED_PREFIX}snapshot?${formatKeyParameters(keys)}`);
-    return new Snapshot(
-      parseEntries(new TextDecoder().decode(answer.body)),
-      answer.headers.get("Candor-Inputs") ?? "",
-    );
+    const entries = parseEntries(new TextDecoder().decode(answer.body));
+    this.#recordReads(entries);
+    return new Snapshot(entries, answer.headers.get("Candor-Inputs") ?? "");
   }
 
-  /** Follows 1 to 4,096 keys until the watch or the client is closed. */
+  /**
+   * Follows 1 to 4,096 keys until the watch or the client is closed. No snapshot has a key below a
+   * version of it that the session has read or written.
+   */
   watchKeys(keys: readonly string[], listener: WatchListener): Watch {
-    return new Watch(this.#cluster, keys, listener, {
+    const floors = new VersionFloors(keys.map(normalizeKey));
+    const watch = new Watch(this.#cluster, keys, listener, {
       getVersions: () => this.#seenVersions,
-      addVersions: (versions) => {
-        this.addVersions(versions);
+      isSkipped: (entries) => floors.isBelowFloor(entries),
+      addEntries: (entries) => {
+        this.addVersions(entries.map((entry) => entry.version).join());
+        this.#recordReads(entries);
       },
+      onClose: () => this.#watchFloors.delete(floors),
     });
+    this.#watchFloors.add(floors);
+    return watch;
   }
 
   /** Writes a key, and returns its version once it is durable. */
@@ -87,7 +100,7 @@ export class Session {
     const contentType =
       options.contentType ?? (typeof body === "string" ? "text/plain; charset=utf-8" : "");
     const headers = { ...formatCondition(options), "Content-Type": contentType };
-    return this.#sendWrite({
+    return this.#writeKeys({
       method: "PUT",
       target: normalizeKey(key),
       headers,
@@ -97,7 +110,7 @@ export class Session {
 
   /** Deletes a key, and returns the version of the delete once it is durable. */
   async delete(key: string, options: Pick<WriteOptions, "ifMatch"> = {}): Promise<string> {
-    return this.#sendWrite({
+    return this.#writeKeys({
       method: "DELETE",
       target: normalizeKey(key),
       headers: formatCondition(options),
@@ -119,7 +132,10 @@ export class Session {
       headers: { "Content-Type": "application/jsonl" },
       body: new TextEncoder().encode(lines.map((line) => JSON.stringify(line)).join("\n")),
     };
-    return this.#sendWrite(request, lines[0].key);
+    return this.#writeKeys(
+      request,
+      lines.map((line) => line.key),
+    );
   }
 
   /** Invalidates every page that carries one of `tags`. */
@@ -148,6 +164,20 @@ export class Session {
     return paths.length === 0
       ? ""
       : this.#sendWrite({ method: "POST", target: `${target}?${query}`, headers: {} }, target);
+  }
+
+  #recordReads(entries: readonly Entry[]): void {
+    for (const floors of this.#watchFloors) {
+      floors.recordReads(entries);
+    }
+  }
+
+  async #writeKeys(request: NodeRequest, keys = [request.target]): Promise<string> {
+    const versions = await this.#sendWrite(request, keys[0]);
+    for (const floors of this.#watchFloors) {
+      floors.recordWrite(keys, versions);
+    }
+    return versions;
   }
 
   async #sendRead(target: string): Promise<Answer> {

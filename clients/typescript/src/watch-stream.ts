@@ -67,6 +67,13 @@ export class WatchStream {
     };
   }
 
+  /** Returns a function that gives what is left of `durationMs`, counting a suspend. */
+  startCountdown(durationMs: number): () => number {
+    const stopwatch = this.#stopwatch;
+    const deadlineMs = stopwatch.getElapsedMs() + durationMs;
+    return () => deadlineMs - stopwatch.getElapsedMs();
+  }
+
   close(): void {
     this.#abortController.abort();
   }

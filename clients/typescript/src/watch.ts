@@ -34,7 +34,9 @@ export interface WatchListener {
 
 interface SessionVersions {
   getVersions(): string;
-  addVersions(versions: string): void;
+  isSkipped(entries: readonly Entry[]): boolean;
+  addEntries(entries: readonly Entry[]): void;
+  onClose(): void;
 }
 
 /**
@@ -51,6 +53,8 @@ export class Watch {
 
   /** The entries of the last `onSnapshot`. */
   #entries: readonly Entry[] = [];
+  /** Returns for how much longer those entries are known to be fresh. */
+  #getRemainingMs = (): number => 0;
   #reportedState: "none" | "fresh" | "stale" = "none";
   #isClosed = false;
 
@@ -71,7 +75,11 @@ export class Watch {
 
   /** Whether the last snapshot is fresh at this instant, even if a blocked thread delays `onStale`. */
   get isFresh(): boolean {
-    return this.#reportedState === "fresh" && this.#stream?.getStatus().freshEntries !== undefined;
+    return (
+      this.#reportedState === "fresh" &&
+      this.#stream?.getStatus().freshEntries !== undefined &&
+      this.#getRemainingMs() > 0
+    );
   }
 
   /** Ends the watch. The listener gets no further call. */
@@ -79,6 +87,7 @@ export class Watch {
     this.#isClosed = true;
     this.#closeStreams();
     this.cluster.watches.delete(this);
+    this.session.onClose();
   }
 
   #connect(node: string): void {
@@ -128,8 +137,20 @@ export class Watch {
     }
     const { freshEntries, failure, remainingMs } = stream.getStatus();
     if (failure === undefined) {
-      this.#setTimer(Math.min(remainingMs, CLOCK_POLL_MS), this.#update);
-      this.#reportEntries(freshEntries);
+      const isReported = this.#reportedState === "fresh" && freshEntries === this.#entries;
+      const isSkipped =
+        freshEntries !== undefined && !isReported && this.session.isSkipped(freshEntries);
+      if (!isSkipped) {
+        this.#getRemainingMs = stream.startCountdown(remainingMs);
+      }
+      const reportedMs = this.#getRemainingMs();
+      this.#setTimer(
+        Math.min(reportedMs > 0 ? reportedMs : remainingMs, remainingMs, CLOCK_POLL_MS),
+        this.#update,
+      );
+      if (!isSkipped || reportedMs <= 0) {
+        this.#reportEntries(isSkipped ? undefined : freshEntries);
+      }
       return;
     }
     this.#closeStreams();
@@ -189,7 +210,7 @@ export class Watch {
     this.#entries = entries;
     this.#reportedState = "fresh";
     if (changed.length > 0) {
-      this.session.addVersions(changed.map((entry) => entry.version).join());
+      this.session.addEntries(changed);
       this.listener.onSnapshot(new Snapshot(entries), changed);
     }
   }

@@ -93,12 +93,32 @@ test("the write after an unknown outcome is ordered after every attempt of that 
   assert.equal(session.getVersions(), version);
 });
 
-test("a write that only got refusals is known to have had no effect", async () => {
-  const headers = { "Candor-Tick": "1000" };
-  const fetch = () =>
-    Promise.resolve(Response.json({ cause: "no_leader" }, { status: 503, headers }));
-  const client = new CandorClient({ origins: ["http://origin"], timeoutMs: 300, fetch });
-  await assert.rejects(client.openSession().put("/a", "1"), UnavailableError);
+test("a write is known to have had no effect only if no attempt that could have one was sent", async () => {
+  const probeAnswer = { status: 503, headers: { "Candor-Tick": "1000" } };
+  const refuse = () => Promise.resolve(Response.json({ cause: "no_leader" }, { status: 503 }));
+  const disconnect = () =>
+    Promise.reject(new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } }));
+  const redirect = (url: string) =>
+    url.startsWith("http://origin/")
+      ? Promise.resolve(Response.redirect("http://leader/a", 307))
+      : disconnect();
+  const put = (answer: (url: string) => Promise<Response>, answersProbe = true) =>
+    new CandorClient({
+      origins: ["http://origin"],
+      timeoutMs: 500,
+      fetch: (url, init) =>
+        answersProbe && new Headers(init?.headers).get("Candor-Ticks") === "1-0"
+          ? Promise.resolve(Response.json({ cause: "write_expired" }, probeAnswer))
+          : answer(url as string),
+    })
+      .openSession()
+      .put("/a", "1");
+
+  await assert.rejects(put(refuse, false), UnavailableError);
+  await assert.rejects(put(disconnect), UnavailableError);
+  // A proxy may have repeated the write, after losing the answer to its first copy.
+  await assert.rejects(put(refuse), OutcomeUnknownError);
+  await assert.rejects(put(redirect), OutcomeUnknownError);
 });
 
 test("bad input is refused before anything is sent", async () => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { CandorClient, type Watch } from "../src/index.js";
+import { CandorClient, type Session, type Watch } from "../src/index.js";
 import { formatEntries, formatEvent, formatHeartbeat } from "./mock-node.js";
 
 /** A watch of /a and /b on scripted streams, with a fake clock. */
@@ -12,6 +12,7 @@ class Harness {
     isClosed: boolean;
     send: (text: string) => void;
   }[] = [];
+  readonly session: Session;
   readonly watch: Watch;
   wallOffsetMs = 0;
   #nowMs = 0;
@@ -22,9 +23,11 @@ class Harness {
     context.mock.method(Date, "now", () => this.#nowMs + this.wallOffsetMs);
     const client = new CandorClient({
       edges: ["http://first", "http://second"],
+      origins: ["http://origin"],
       fetch: this.#fetch,
     });
-    this.watch = client.openSession().watchKeys(["/a", "/b"], {
+    this.session = client.openSession();
+    this.watch = this.session.watchKeys(["/a", "/b"], {
       onSnapshot: (_, changed) =>
         this.events.push(changed.map((entry) => entry.key + entry.getText()).join()),
       onStale: () => this.events.push("stale"),
@@ -34,6 +37,9 @@ class Harness {
 
   readonly #fetch: typeof fetch = (url, init) => {
     const request = new Request(url, init);
+    if (!request.url.includes("/_candor/watch")) {
+      return Promise.resolve(new Response("", { headers: { "Candor-Version": "0:3:0" } }));
+    }
     const body = new ReadableStream<Uint8Array>({
       start: (controller) => {
         if (request.method === "HEAD") {
@@ -90,6 +96,42 @@ test("a silent edge makes the snapshot stale within 1 s, and the next edge conti
   assert.equal(harness.streams[1]?.after, "0:2:0");
   await harness.sendText(1, formatEntries("snapshot", { "/a": 1, "/b": 2 }) + formatHeartbeat(0));
   assert.equal(harness.events.at(-1), "/a1,/b2");
+});
+
+const SESSION_CALLS: Record<string, (session: Session) => Promise<unknown>> = {
+  put: (session) => session.put("/a", "3"),
+  get: (session) => session.get("/a"),
+  batch: (session) => session.writeBatch(Object.entries({ "/other": "3", "/a": "3" })),
+  member: (session) => session.put("/a/member", "3"),
+};
+
+for (const [name, call] of Object.entries(SESSION_CALLS)) {
+  test(`a snapshot below the session's ${name} is skipped, and the last one still expires`, async (context) => {
+    const harness = new Harness(context);
+    const formatChange = (value: number, currentAtMs: number): string =>
+      formatEntries("changes", { "/a": value }).replace(
+        '"value"',
+        '"content_type":"application/json; candor=collection","value"',
+      ) + formatHeartbeat(currentAtMs);
+    await harness.sendText(0, FIRST_SNAPSHOT);
+    await harness.advanceClock(500);
+    await call(harness.session);
+
+    await harness.sendText(0, formatChange(2, 500));
+    assert.ok(harness.watch.isFresh);
+    await harness.advanceClock(500);
+    assert.ok(!harness.watch.isFresh);
+    await harness.sendText(0, formatChange(3, 1000));
+
+    assert.deepEqual(harness.events, ["/a1,/b1", "stale", "/a3,/b1"]);
+  });
+}
+
+test("a write below a key that is no collection skips no snapshot", async (context) => {
+  const harness = new Harness(context);
+  await harness.session.put("/a/member", "3");
+  await harness.sendText(0, FIRST_SNAPSHOT);
+  assert.deepEqual(harness.events, ["/a1,/b1"]);
 });
 
 test("a suspend is noticed, also after a backward step of the wall clock", async (context) => {

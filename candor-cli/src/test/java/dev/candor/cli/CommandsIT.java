@@ -66,6 +66,17 @@ class CommandsIT {
     assertThat(entries.at("/1/value_base64").asText()).isEqualTo("/wA=");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-hQx3", "-h", "--help"})
+  void valueThatResemblesAFlagIsWrittenOrRefused(String value) {
+    assertThat(runCommand("put", "/flags", value).exitCode()).isEqualTo(2);
+
+    Candor.Result written =
+        Candor.run("put", "--data-dir", cluster.getDataDirectory(), "--", "/flags", value);
+    assertThat(runCommand("get", "/flags", "--after", written.stdout().strip()).stdout())
+        .isEqualTo(value);
+  }
+
   @Test
   void statusFollowsAPartitionAndItsEnd() {
     assertThat(runCommand("cluster", "partition", "region-1").exitCode()).isZero();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,12 @@ public final class CandorClient implements AutoCloseable {
     }
     http = httpBuilder.build();
     executor =
-        new RequestExecutor(http, builder.timeout, builder.attemptTimeout, builder.tokenSupplier);
+        new RequestExecutor(
+            http,
+            builder.timeout,
+            builder.attemptTimeout,
+            builder.tokenSupplier,
+            /* isDirect= */ false);
     edges = builder.edges.isEmpty() ? null : new NodeSelector(builder.edges);
     origins = builder.origins;
   }
@@ -74,17 +80,24 @@ public final class CandorClient implements AutoCloseable {
   }
 
   Watch startWatch(
-      Supplier<Request> request, Consumer<VersionVector> versionListener, Watch.Listener listener) {
+      Supplier<Request> request,
+      Predicate<Snapshot> isSkipped,
+      Consumer<Snapshot> snapshotListener,
+      Watch.Listener listener,
+      Runnable endListener) {
     Iterator<URI> nodes = getEdges().iterateFromPreferredNode();
     Watch watch =
         new Watch(
             () -> {
               URI node = nodes.next();
-              return () -> executor.openStream(request.get(), node);
+              return () -> executor.openStream(request.get(), node, isSkipped);
             },
-            versionListener,
+            snapshotListener,
             listener,
-            watches::remove);
+            ended -> {
+              watches.remove(ended);
+              endListener.run();
+            });
     watches.add(watch);
     if (isClosed) {
       watches.remove(watch);

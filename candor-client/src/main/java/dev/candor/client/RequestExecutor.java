@@ -18,7 +18,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +46,19 @@ final class RequestExecutor {
   private final Duration timeout;
   private final Duration attemptTimeout;
   private final Supplier<String> tokenSupplier;
+  private final boolean isDirect;
 
   /** From the answer to a probe, which precedes every attempt that can take effect. */
   private final AtomicInteger shardCount = new AtomicInteger(1);
 
+  /** Creates an executor; {@code isDirect} is whether its nodes are known to be no HTTP proxies. */
   RequestExecutor(
-      HttpClient http, Duration timeout, Duration attemptTimeout, Supplier<String> tokenSupplier) {
+      HttpClient http,
+      Duration timeout,
+      Duration attemptTimeout,
+      Supplier<String> tokenSupplier,
+      boolean isDirect) {
+    this.isDirect = isDirect;
     this.http = http;
     this.timeout = timeout;
     this.attemptTimeout = attemptTimeout;
@@ -88,9 +97,11 @@ final class RequestExecutor {
                 : attempts.createAttempt(authorized, selector.getTickEstimate(), timeoutNanos);
         boolean canTakeEffect = attempts != null && attempts.canTakeEffect();
         isInFlight = canTakeEffect;
+        var isAnswered = new AtomicBoolean();
         try {
           long sentNanos = System.nanoTime();
-          HttpResponse<byte[]> response = followRedirects(attempt, node, sentNanos + timeoutNanos);
+          HttpResponse<byte[]> response =
+              followRedirects(attempt, node, sentNanos + timeoutNanos, () -> isAnswered.set(true));
           boolean isProbeAnswered =
               recordReportedTick(response, selector) && attempts != null && attempts.isProbe();
           if (isProbeAnswered || !TRANSIENT_STATUSES.contains(response.statusCode())) {
@@ -127,7 +138,7 @@ final class RequestExecutor {
           // A repeat gets the answer of the attempt that arrived first.
           throw new ConflictException(failure);
         }
-        if (attempts != null && canTakeEffect && mayHaveTakenEffect(failure)) {
+        if (attempts != null && canTakeEffect && mayHaveTakenEffect(failure, isAnswered.get())) {
           attempts.recordUnknownOutcome();
           ambiguousFailure = failure;
         }
@@ -192,9 +203,12 @@ final class RequestExecutor {
   }
 
   /** Sends the request of a watch, and returns without waiting for its answer. */
-  WatchStream openStream(Request request, URI node) {
+  WatchStream openStream(Request request, URI node, Predicate<Snapshot> isSkipped) {
     return WatchStream.open(
-        http, addToken(request).toHttpRequest(node, attemptTimeout), InstantSource.system());
+        http,
+        addToken(request).toHttpRequest(node, attemptTimeout),
+        InstantSource.system(),
+        isSkipped);
   }
 
   /** Records an attempt that is in flight, and returns whether any may have taken effect. */
@@ -245,11 +259,13 @@ final class RequestExecutor {
     return request.withHeader("Authorization", token.isEmpty() ? "" : "Bearer " + token);
   }
 
-  private HttpResponse<byte[]> followRedirects(Request request, URI firstNode, long deadlineNanos)
+  private HttpResponse<byte[]> followRedirects(
+      Request request, URI firstNode, long deadlineNanos, Runnable answerListener)
       throws IOException, InterruptedException {
     URI node = firstNode;
     for (int redirectCount = 0; ; redirectCount++) {
       HttpResponse<byte[]> response = sendRequest(request, node, deadlineNanos);
+      answerListener.run();
       Optional<String> location = response.headers().firstValue("Location");
       if (response.statusCode() != 307
           || location.isEmpty()
@@ -305,7 +321,14 @@ final class RequestExecutor {
     return TRANSIENT_STATUSES.contains(failure.getStatus());
   }
 
-  private static boolean mayHaveTakenEffect(CandorException failure) {
+  /**
+   * A proxy that loses an answer may repeat the request, so behind one, neither a redirect nor a
+   * refusal says anything about its first copy.
+   */
+  private boolean mayHaveTakenEffect(CandorException failure, boolean isAnswered) {
+    if (isAnswered && !isDirect && isTransient(failure)) {
+      return true;
+    }
     Throwable cause = failure.getCause();
     return failure.getStatus() == 0
         ? !(cause instanceof ConnectException

@@ -1,5 +1,6 @@
 package dev.candor.client;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.net.URLEncoder;
@@ -13,6 +14,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
@@ -29,6 +32,7 @@ public final class Session {
   private final CandorClient client;
   private final AtomicReference<VersionVector> after;
   private final WriteFence fence = new WriteFence();
+  private final Set<VersionFloors> watchFloors = ConcurrentHashMap.newKeySet();
 
   Session(CandorClient client, VersionVector after) {
     this.client = client;
@@ -53,13 +57,16 @@ public final class Session {
   public Entry get(String key) {
     String normalized = Keys.normalize(key);
     HttpResponse<byte[]> response = sendRead(normalized);
-    return new Entry(
-        normalized,
-        recordVersions(response).versions().getFirst(),
-        response.statusCode() == 404 ? null : response.body(),
-        response.statusCode() == 404
-            ? ""
-            : response.headers().firstValue("Content-Type").orElse(""));
+    var entry =
+        new Entry(
+            normalized,
+            recordVersions(response).versions().getFirst(),
+            response.statusCode() == 404 ? null : response.body(),
+            response.statusCode() == 404
+                ? ""
+                : response.headers().firstValue("Content-Type").orElse(""));
+    watchFloors.forEach(floors -> floors.recordRead(entry));
+    return entry;
   }
 
   /** Reads several keys so that no entry is older than the past of another. */
@@ -72,13 +79,12 @@ public final class Session {
     Snapshot snapshot =
         Snapshot.parse(
             response.body(), String.join(", ", response.headers().allValues("Candor-Inputs")));
-    addVersions(new VersionVector(snapshot.entries().stream().map(Entry::version).toList()));
-    return snapshot;
+    recordSnapshot(snapshot, null); return snapshot;
   }
 
   /**
    * Follows 1 to 4,096 keys until the watch or the client is closed. The session sees each
-   * snapshot.
+   * snapshot, and none has a key below a version of it that the session has read or written.
    */
   public Watch watchKeys(List<String> keys, Watch.Listener listener) {
     String target = Keys.RESERVED_PREFIX + "watch?changes&checks_age";
@@ -91,7 +97,14 @@ public final class Session {
                 target,
                 Map.of("Content-Type", "application/x-www-form-urlencoded"),
                 parameters.getBytes(StandardCharsets.UTF_8));
-    return client.startWatch(() -> addCandorAfter(request), this::addVersions, listener);
+    var floors = new VersionFloors(keys.stream().map(Keys::normalize).toList());
+    watchFloors.add(floors);
+    return client.startWatch(
+        () -> addCandorAfter(request),
+        floors::isBelowFloor,
+        snapshot -> recordSnapshot(snapshot, floors),
+        listener,
+        () -> watchFloors.remove(floors));
   }
 
   /**
@@ -165,7 +178,8 @@ public final class Session {
       return VersionVector.EMPTY;
     }
     String body = lines.stream().map(JsonNode::toString).collect(Collectors.joining("\n"));
-    return sendWrite(Request.createBatch(body), lines.getFirst().path("key").asText());
+    return writeKeys(
+        Request.createBatch(body), lines.stream().map(line -> line.path("key").asText()).toList());
   }
 
   /** Invalidates every page that carries one of {@code tags}. */
@@ -238,7 +252,19 @@ public final class Session {
   }
 
   private Version writeKey(Request request) {
-    return sendWrite(request, request.target()).versions().getFirst();
+    return writeKeys(request, List.of(request.target())).versions().getFirst();
+  }
+
+  private VersionVector writeKeys(Request request, List<String> keys) {
+    VersionVector versions = sendWrite(request, keys.getFirst());
+    watchFloors.forEach(floors -> floors.recordWrite(keys, versions));
+    return versions;
+  }
+
+  /** The watch with {@code ownFloors}, which reports the snapshot, never goes below it anyway. */
+ private void recordSnapshot(Snapshot snapshot, @Nullable VersionFloors ownFloors) {
+    addVersions(new VersionVector(snapshot.entries().stream().map(Entry::version).toList()));
+    watchFloors.stream().filter(floors -> !floors.equals(ownFloors)).forEach(floors -> snapshot.entries().forEach(floors::recordRead));
   }
 
   private VersionVector sendWrite(Request request, String routingKey) {

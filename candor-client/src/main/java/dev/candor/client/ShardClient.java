@@ -24,7 +24,8 @@ public final class ShardClient {
   private final NodeSelector replicas;
 
   public ShardClient(HttpClient http, List<URI> replicaUrls) {
-    executor = new RequestExecutor(http, ANSWER_TIMEOUT, ATTEMPT_TIMEOUT, () -> "");
+    executor =
+        new RequestExecutor(http, ANSWER_TIMEOUT, ATTEMPT_TIMEOUT, () -> "", /* isDirect= */ true);
     replicas =
         new NodeSelector(replicaUrls.stream().map(url -> NodeSelector.toBaseUrl(url, "")).toList());
   }

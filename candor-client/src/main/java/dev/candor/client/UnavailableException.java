@@ -2,7 +2,7 @@ package dev.candor.client;
 
 import java.time.Duration;
 
-/** Every node refused or was unreachable until the timeout. The request is safe to repeat. */
+/** No node served a read until the timeout, or a write was never sent. It is safe to repeat. */
 public final class UnavailableException extends CandorException {
   UnavailableException(Duration timeout, CandorException cause) {
     super(

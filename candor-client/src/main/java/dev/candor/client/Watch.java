@@ -36,7 +36,7 @@ public final class Watch implements AutoCloseable {
   private static final long MAX_BACKOFF_MILLIS = 200;
 
   private final Connector connector;
-  private final Consumer<VersionVector> versionListener;
+  private final Consumer<Snapshot> snapshotListener;
   private final Listener listener;
   private final Thread thread;
   private volatile boolean isClosed;
@@ -44,11 +44,11 @@ public final class Watch implements AutoCloseable {
 
   Watch(
       Connector connector,
-      Consumer<VersionVector> versionListener,
+      Consumer<Snapshot> snapshotListener,
       Listener listener,
       Consumer<Watch> endListener) {
     this.connector = connector;
-    this.versionListener = versionListener;
+    this.snapshotListener = snapshotListener;
     this.listener = listener;
     thread =
         Thread.ofVirtual()
@@ -121,8 +121,7 @@ public final class Watch implements AutoCloseable {
   }
 
   private void reportSnapshot(Snapshot snapshot) {
-    versionListener.accept(
-        new VersionVector(snapshot.entries().stream().map(Entry::version).toList()));
+    snapshotListener.accept(snapshot);
     isStale = false;
     listener.onSnapshot(snapshot);
   }

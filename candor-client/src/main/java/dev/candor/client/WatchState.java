@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WatchState {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final long MAX_AGE_MILLIS = 1_000;
+  static final long MAX_AGE_MILLIS = 1_000;
 
   /** Twice the interval of an edge's comments. */
   private static final long SILENCE_TIMEOUT_MILLIS = 1_000;

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
 
   private final long openedNanos = System.nanoTime();
   private final InstantSource wallClock;
+  private final Predicate<Snapshot> isSkipped;
   private long openedWallMillis;
   private final String description;
   private final long timeoutMillis;
@@ -68,18 +70,30 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
   private Flow.@Nullable Subscription subscription;
   private @Nullable Throwable failure;
   private long seenChangeCount;
+
+  /** When the last returned snapshot expires, or {@code Long.MAX_VALUE} if none is fresh. */
+  private long returnedExpiryMillis = Long.MAX_VALUE;
+
   private boolean isClosed;
 
-  private WatchStream(HttpRequest request, InstantSource wallClock) {
+  private WatchStream(HttpRequest request, InstantSource wallClock, Predicate<Snapshot> isSkipped) {
+    this.isSkipped = isSkipped;
     this.wallClock = wallClock;
     openedWallMillis = wallClock.millis();
     description = request.method() + " " + request.uri();
     timeoutMillis = request.timeout().orElseThrow().toMillis();
   }
 
-  /** Sends {@code request}, which must have a timeout. */
-  static WatchStream open(HttpClient http, HttpRequest request, InstantSource wallClock) {
-    WatchStream stream = new WatchStream(request, wallClock);
+  /**
+   * Sends {@code request}, which must have a timeout. No snapshot is returned while {@code
+   * isSkipped}.
+   */
+  static WatchStream open(
+      HttpClient http,
+      HttpRequest request,
+      InstantSource wallClock,
+      Predicate<Snapshot> isSkipped) {
+    WatchStream stream = new WatchStream(request, wallClock, isSkipped);
     var body = request.bodyPublisher().orElseGet(HttpRequest.BodyPublishers::noBody);
     HttpRequest timedRequest =
         HttpRequest.newBuilder(request, (_, _) -> true)
@@ -112,13 +126,24 @@ final class WatchStream implements HttpResponse.BodySubscriber<Void>, AutoClosea
         throw new HttpTimeoutException(description + ": no fresh snapshot");
       }
       if (state != null && state.getChangeCount() != seenChangeCount) {
-        seenChangeCount = state.getChangeCount();
-        return new Change(state.getFreshSnapshot());
+        Snapshot snapshot = state.getFreshSnapshot();
+        if (snapshot == null || !isSkipped.test(snapshot)) {
+          seenChangeCount = state.getChangeCount();
+          returnedExpiryMillis = snapshot == null ? Long.MAX_VALUE : deadlineMillis;
+          return new Change(snapshot);
+        }
+        if (nowMillis >= returnedExpiryMillis) {
+          returnedExpiryMillis = Long.MAX_VALUE;
+          return new Change(null);
+        }
+      } else if (returnedExpiryMillis != Long.MAX_VALUE) {
+        returnedExpiryMillis = deadlineMillis;
       }
       if (nowMillis >= endMillis) {
         return null;
       }
-      wait(Math.min(Math.min(deadlineMillis, endMillis) - nowMillis, CLOCK_POLL_MILLIS));
+      long wakeMillis = Math.min(Math.min(deadlineMillis, returnedExpiryMillis), endMillis);
+      wait(Math.min(wakeMillis - nowMillis, CLOCK_POLL_MILLIS));
     }
     if (failure instanceof CandorException refusal) {
       throw refusal;

@@ -140,7 +140,10 @@ class EdgeWatchTest extends ProxySelector {
                       tokenRenewal.join();
                     }
                     return WatchStream.open(
-                        http, request, () -> Instant.now().plusSeconds(wallOffsetSeconds));
+                        http,
+                        request,
+                        () -> Instant.now().plusSeconds(wallOffsetSeconds),
+                        _ -> false);
                   },
                   renewalIntervalMillis)) {
             while (true) {

@@ -3,10 +3,13 @@ package dev.candor.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnknownOutcomeTest {
   @AutoClose private final ScriptedNode node = new ScriptedNode();
@@ -104,6 +107,31 @@ class UnknownOutcomeTest {
     assertThatThrownBy(() -> session.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
     assertThatThrownBy(() -> client.openSession().put("/a", "x"))
         .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  /** A proxy has lost the answer to the write, and has repeated it at another origin. */
+  @ParameterizedTest
+  @ValueSource(ints = {307, 429, 503})
+  void answerToARepeatDoesNotProveThatNothingWasWritten(int status) {
+    try (ScriptedNode stopped = new ScriptedNode();
+        CandorClient other = configureClient().timeout(Duration.ofSeconds(2)).build()) {
+      node.addAnswer(status, "{\"cause\":\"no_leader\"}", "Location", stopped.getUrl() + "/a");
+      stopped.close();
+      Session writer = other.openSession();
+
+      assertThatThrownBy(() -> writer.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
+      assertThat(writer.getVersions().isEmpty()).isFalse();
+    }
+  }
+
+  @Test
+  void writeThatReachesNoNodeIsUnavailable() {
+    try (CandorClient other = configureClient().timeout(Duration.ofSeconds(2)).build()) {
+      node.close();
+
+      assertThatThrownBy(() -> other.openSession().put("/a", "x"))
+          .isInstanceOf(UnavailableException.class);
+    }
   }
 
   private String getHeader(int requestIndex, String name) {

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,6 +15,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(20)
 class WatchTest implements Watch.Listener {
@@ -23,13 +26,17 @@ class WatchTest implements Watch.Listener {
   private volatile Runnable snapshotAction = () -> {};
 
   @AutoClose private final ScriptedNode edge = new ScriptedNode().addHandler(exchanges::add);
+  @AutoClose private final ScriptedNode origin = new ScriptedNode();
 
   @AutoClose
   private final CandorClient client =
       CandorClient.builder()
           .edges(List.of(edge.getUrl()))
+          .origins(List.of(origin.getUrl()))
           .bearerTokenSupplier(() -> tokenSupplier.get())
           .build();
+
+  private final Session session = client.openSession();
 
   @Override
   public void onSnapshot(Snapshot snapshot) {
@@ -58,6 +65,29 @@ class WatchTest implements Watch.Listener {
     Thread.sleep(2_100);
     release.complete(null);
     assertThat(events.take()).isEqualTo("stale");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put", "get", "batch", "member"})
+  void snapshotBelowAVersionOfTheSessionIsSkipped(String call) throws Exception {
+    HttpExchange exchange = openWatch();
+    sendSnapshot(exchange, 1);
+    assertThat(events.take()).isEqualTo("1");
+    origin.addVersion(204, call.equals("batch") ? "0:3:7" : "0:3:0");
+    edge.addVersion(404, "0:3:0");
+    long startNanos = System.nanoTime();
+
+    switch (call) {
+      case "put" -> session.put("/a", "3");
+      case "get" -> session.get("/a");
+      case "batch" -> session.writeBatch(Map.of(), List.of("/other", "/a"));
+      default -> session.put("/a/member", "3");
+    }
+    sendSnapshot(exchange, 2);
+
+    // The first snapshot expires meanwhile, and a session's version counts for 1 s.
+    String event = events.poll(500, TimeUnit.MILLISECONDS);
+    assertThat(!"2".equals(event) || System.nanoTime() - startNanos > 1e9).isTrue();
   }
 
   @Test
@@ -114,7 +144,7 @@ class WatchTest implements Watch.Listener {
   }
 
   private HttpExchange openWatch() throws IOException, InterruptedException {
-    client.openSession().watchKeys(List.of("/a"), this);
+    session.watchKeys(List.of("/a"), this);
     HttpExchange exchange = exchanges.take();
     exchange.sendResponseHeaders(200, 0);
     return exchange;
@@ -123,7 +153,7 @@ class WatchTest implements Watch.Listener {
   /** Every snapshot names one distant time, which the client maps to the arrival of the first. */
   private static void sendSnapshot(HttpExchange exchange, int value) throws IOException {
     String json =
-        "{\"entries\":[{\"key\":\"/a\",\"version\":\"0:%1$d:0\",\"value\":\"%1$d\"}]}"
+        "{\"entries\":[{\"key\":\"/a\",\"version\":\"0:%1$d:0\",\"content_type\":\"application/json; candor=collection\",\"value\":\"%1$d\"}]}"
             .formatted(value);
     sendText(exchange, WatchStateTest.formatSnapshot(json, 60_000));
   }

@@ -77,7 +77,7 @@ final class CollectionWorkload implements AutoCloseable {
                     random.nextInt(4) == 0 ? lastVersions : VersionVector.parse("")));
       }
       RandomGenerator random = seeds.split();
-      startLoop(() -> watches.watchKeys(drawKeys(random, 6), "changes&checks_age&"));
+      startLoop(() -> watches.watchKeys(drawKeys(random, 6), "changes&"));
     }
   }
 

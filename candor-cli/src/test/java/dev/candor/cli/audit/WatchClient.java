@@ -70,7 +70,11 @@ final class WatchClient implements AutoCloseable {
     HttpRequest request =
         HttpRequest.newBuilder(
                 edge.url()
-                    .resolve("/_candor/watch?" + parameters + "key=" + String.join("&key=", keys)))
+                    .resolve(
+                        "/_candor/watch?checks_age&"
+                            + parameters
+                            + "key="
+                            + String.join("&key=", keys)))
             .build();
     long startNanos = context.clock().getNanos();
     try {

@@ -182,7 +182,8 @@ class LoadBalancerIT {
     HttpClient client = createClient();
     try {
       for (URI url : urls) {
-        var request = HttpRequest.newBuilder(url.resolve("/_candor/watch?key=/keys/a")).build();
+        var request =
+            HttpRequest.newBuilder(url.resolve("/_candor/watch?checks_age&key=/keys/a")).build();
         var event =
             client
                 .sendAsync(request, HttpResponse.BodyHandlers.ofLines())

@@ -114,7 +114,7 @@ class BrowserClientIT {
     assertThat(
             pages
                 .get(
-                    "/_candor/watch?key=/accounts/carol/balance&key=/accounts/bob/balance",
+                    "/_candor/watch?checks_age&key=/accounts/carol/balance&key=/accounts/bob/balance",
                     "Authorization",
                     authorization)
                 .statusCode())
@@ -134,7 +134,7 @@ class BrowserClientIT {
   void slowWatcherSkipsToTheLatestSnapshot() throws Exception {
     int writeCount = 40;
     URLConnection connection =
-        pages.getUrl("/_candor/watch?key=/books/slow").toURL().openConnection();
+        pages.getUrl("/_candor/watch?checks_age&key=/books/slow").toURL().openConnection();
     try (var reader =
         new BufferedReader(
             new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8))) {

@@ -47,7 +47,7 @@ class WatchChangesIT {
   @Test
   void eventAfterTheSnapshotHasOnlyTheChangedEntry() throws Exception {
     List<String> keys = listKeys("/one/", 256);
-    URI url = pages.getUrl("/_candor/watch?changes&" + formatForm(keys));
+    URI url = pages.getUrl("/_candor/watch?checks_age&changes&" + formatForm(keys));
     try (HttpClient http = HttpClient.newHttpClient();
         Stream<String> stream =
             http.send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofLines())
@@ -112,7 +112,7 @@ class WatchChangesIT {
   void postedKeysAreCountedAndAuthorized() throws Exception {
     assertThat(postWatch("", formatForm(listKeys("/", 4_097))).body())
         .contains("invalid_key_count", "1 to 4096", "4097");
-    assertThat(postWatch("?key=/a", "key=/b").body()).contains("malformed_query");
+    assertThat(postWatch("&key=/a", "key=/b").body()).contains("malformed_query");
     assertThat(postWatch("", "key=/a#&key=/b").body()).contains("malformed_query");
     assertThat(postWatch("", "key=/a&key=/accounts/bob/balance").statusCode()).isEqualTo(401);
     assertThat(postWatch("", "key=/" + "a".repeat(1 << 20)).statusCode()).isEqualTo(413);
@@ -145,7 +145,8 @@ class WatchChangesIT {
   }
 
   private HttpResponse<String> postWatch(String query, String form, String... headers) {
-    return pages.cluster.send("POST", pages.getUrl("/_candor/watch" + query), form, headers);
+    return pages.cluster.send(
+        "POST", pages.getUrl("/_candor/watch?checks_age" + query), form, headers);
   }
 
   private static List<String> listKeys(String prefix, int count) {

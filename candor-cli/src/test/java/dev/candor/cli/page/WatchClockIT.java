@@ -36,7 +36,7 @@ class WatchClockIT {
         var events = new Scanner(socket.getInputStream(), StandardCharsets.UTF_8)) {
       edge.get("/_candor/snapshot?key=/a");
       long startNanos = System.nanoTime();
-      writeText(socket, "GET /_candor/watch?key=/a HTTP/1.0\r\nHost: localhost\r\n\r\n");
+      writeText(socket, "GET /_candor/watch?checks_age&key=/a HTTP/1.0\r\nHost: localhost\r\n\r\n");
       for (long sentAtMillis = 0; sentAtMillis < 2_500; ) {
         assertThat(events.findWithinHorizon("\"sent_at_ms\":([0-9]+)}", 0)).isNotNull();
         sentAtMillis = Long.parseLong(events.match().group(1));

@@ -2,6 +2,7 @@ package dev.candor.server.edge.http;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.candor.core.collection.CollectionType;
 import dev.candor.core.fill.Value;
 import dev.candor.server.http.HttpExchange;
 import io.netty.buffer.ByteBuf;
@@ -58,7 +59,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     while (hasNext() && chunk.readableBytes() < MIN_CHUNK_BYTES) {
       Value value = values.get(entryIndex);
       if (valueOffset == 0) {
-        writeEntryStart(chunk, value);
+        writeEntryStart(chunk, value, /* namesCollection= */ false);
       }
       if (value.body() != null) {
         writeValueSlice(chunk, value.body());
@@ -82,6 +83,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
   /**
    * Returns the whole document between {@code prefix} and {@code suffix}, or null if that exceeds
    * {@code maxBytes}. Each large body is a part of its own, which all documents with it share.
+   * Collections have their content type.
    */
   byte @Nullable [][] encodeParts(String prefix, String suffix, int maxBytes) {
     List<byte[]> parts = new ArrayList<>();
@@ -91,7 +93,7 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     while (hasNext()) {
       Value value = values.get(entryIndex);
       byte[] body = value.body();
-      writeEntryStart(text, value);
+      writeEntryStart(text, value, CollectionType.isCollection(value.contentType()));
       if (body != null && body.length > HttpExchange.SLICE_BYTES) {
         parts.add(ByteBufUtil.getBytes(text));
         parts.add(TEXTS_BY_BODY.get(body, this::encodeValue));
@@ -139,13 +141,16 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     ByteBufUtil.writeAscii(chunk, hasNext() ? "," : "]}");
   }
 
-  private void writeEntryStart(ByteBuf chunk, Value value) {
+  private void writeEntryStart(ByteBuf chunk, Value value, boolean namesCollection) {
     byte[] body = value.body();
     isText = body == null || JsonEscaper.isUtf8(body);
     ByteBufUtil.writeAscii(chunk, entryIndex == 0 ? "{\"entries\":[{\"key\":\"" : "{\"key\":\"");
     ByteBufUtil.writeAscii(chunk, keys.get(entryIndex));
     ByteBufUtil.writeAscii(chunk, "\",\"version\":\"");
     ByteBufUtil.writeAscii(chunk, value.version().toString());
+    if (namesCollection) {
+      ByteBufUtil.writeAscii(chunk, "\",\"content_type\":\"" + CollectionType.PUBLIC_TYPE);
+    }
     ByteBufUtil.writeAscii(chunk, isText ? "\",\"value\":" : "\",\"value_base64\":");
     ByteBufUtil.writeAscii(chunk, body == null ? "null" : "\"");
   }

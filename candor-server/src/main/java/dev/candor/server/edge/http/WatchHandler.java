@@ -26,6 +26,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class WatchHandler implements HttpHandler {
   static final String PATH = "/_candor/watch";
 
+  /** The query parameter of a client that shows a snapshot only while a heartbeat proves it. */
+  private static final String CHECKS_AGE = "checks_age";
+
   private static final int MAX_KEY_COUNT = 4_096;
   private static final int MAX_FORM_BYTES = 1 << 20;
 
@@ -93,6 +96,15 @@ public final class WatchHandler implements HttpHandler {
         .forEach(id -> headers.add(CandorHeaders.AFTER, id));
     var request =
         new ReadRequest(keys, Requests.parseAfter(headers, source.topology().shardCount()));
+    if (!exchange.getMethod().equals(HttpMethod.HEAD)
+        && !exchange.getParameters().containsKey(CHECKS_AGE)) {
+      throw Problem.createBadRequest(
+              "unchecked_age",
+              "events can be delayed for any time, so a client must show a snapshot only while a heartbeat proves it fresh;"
+                  + " use a Candor client or the script in docs/browsers.md, which make that check and send the parameter "
+                  + CHECKS_AGE)
+          .toException();
+    }
     FullHttpResponse head = Responses.create(HttpResponseStatus.OK);
     head.headers()
         .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)

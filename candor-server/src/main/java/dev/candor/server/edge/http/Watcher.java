@@ -10,10 +10,8 @@ import dev.candor.server.http.ProblemException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +25,8 @@ final class Watcher {
   static final String LAST_EVENT_ID = "last-event-id";
   private static final String COMMENT = ":\n\n";
 
-  /** The query parameter of a client that shows a snapshot only while a heartbeat proves it. */
-  private static final String CHECKS_AGE = "checks_age";
-
   /** The query parameter of a client that merges {@code changes} events into its snapshot. */
   private static final String CHANGES = "changes";
-
-  /** Any other client would show a backlog as fresh, so it gets what a slow link can carry. */
-  private static final long PACED_BYTES_PER_SECOND = 32 << 10;
-
-  /** Pacing delays a snapshot only until the stamp of the previous one has this age. */
-  private static final long MAX_PACED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** What the lease clock counts in a real millisecond while NTP slows it by 8.3%. */
   private static final long MIN_CLOCK_NANOS_PER_MILLI = 917_000;
@@ -45,7 +34,7 @@ final class Watcher {
   private final HttpExchange exchange;
   private final Runnable tokenCheck;
   private final LeaseClock clock;
-  private final boolean isPaced;
+
   private final boolean acceptsChanges;
 
   /** Heartbeats count on this clock, because a client cannot follow a jump or a slew of another. */
@@ -63,7 +52,7 @@ final class Watcher {
   private WatchEvent.Base base = WatchEvent.Base.NONE;
 
   private int pendingWriteCount;
-  private boolean isPacingDelayActive;
+
   private boolean hasSkippedSnapshot;
   private boolean isStale;
   private boolean isEnded;
@@ -71,9 +60,7 @@ final class Watcher {
   /** Creates a watcher whose {@code tokenCheck} throws once its token has expired or is revoked. */
   Watcher(HttpExchange exchange, Runnable tokenCheck, LeaseClock clock) {
     this.clock = clock;
-    Set<String> parameterNames = exchange.getParameters().keySet();
-    isPaced = !parameterNames.contains(CHECKS_AGE);
-    acceptsChanges = parameterNames.contains(CHANGES);
+    acceptsChanges = exchange.getParameters().containsKey(CHANGES);
     this.exchange = exchange;
     this.tokenCheck = tokenCheck;
     exchange.setAbortListener(() -> isEnded = true);
@@ -127,9 +114,6 @@ final class Watcher {
       snapshotWrite = written;
       trackWrite(written);
       sendText(formatHeartbeat(versions, stampNanos));
-      if (isPaced) {
-        delayNextSnapshot(Arrays.stream(event).mapToInt(part -> part.length).sum(), stampNanos);
-      }
     }
   }
 
@@ -178,20 +162,6 @@ final class Watcher {
     endStream(formatStale(reason, ""));
   }
 
-  private void delayNextSnapshot(int sentByteCount, long stampNanos) {
-    long delayNanos =
-        Math.min(
-            TimeUnit.SECONDS.toNanos(sentByteCount) / PACED_BYTES_PER_SECOND,
-            stampNanos + MAX_PACED_AGE_NANOS - clock.readNanos());
-    isPacingDelayActive = true;
-    Runnable endDelay =
-        () -> {
-          isPacingDelayActive = false;
-          reportLag();
-        };
-    var _ = exchange.getEventLoop().schedule(endDelay, delayNanos, TimeUnit.NANOSECONDS);
-  }
-
   private void cancelExpiry() {
     if (expiry != null) {
       expiry.cancel(false);
@@ -200,7 +170,7 @@ final class Watcher {
   }
 
   private boolean canTakeSnapshot() {
-    return pendingWriteCount == 0 && !isPacingDelayActive;
+    return pendingWriteCount == 0;
   }
 
   private void reportLag() {

@@ -32,10 +32,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -45,12 +43,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Watches on a real port, with a fake clock and a scripted read rule. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -165,26 +161,11 @@ class WatchLoopTest implements EdgeReader {
   }
 
   @Test
-  void onlyAClientThatChecksNoAgeIsPaced() throws Exception {
-    startClock();
-    assertThat(measureSnapshotIntervals("/a", 2)).allMatch(millis -> millis >= 480);
-    assertThat(measureSnapshotIntervals("/a&checks_age", 10)).anyMatch(millis -> millis < 480);
-  }
+  void clientThatChecksNoAgeIsRefused() throws Exception {
+    var response = servers.connectClient(server).sendRequest("GET /_candor/watch?key=/a");
 
-  @Test
-  @ExpectedToFail(
-      value = "an edge cannot recall what lies in a buffer, and this client reads no heartbeat",
-      withExceptions = AssertionError.class)
-  void clientThatChecksNoAgeGetsNoReplacedSnapshotFromABuffer() throws Exception {
-    startClock();
-    Iterator<String> lines = openWatch("/a", "");
-    while (!lines.next().equals("event: snapshot")) {
-      assertThat(lines).hasNext();
-    }
-    tick.set(6);
-    Thread.sleep(1_100);
-
-    assertThat(lines.next()).isEqualTo("id: 0:6:0");
+    assertThat(response.status()).isEqualTo(400);
+    assertThat(response.body()).contains("unchecked_age", "checks_age");
   }
 
   @Test
@@ -202,25 +183,27 @@ class WatchLoopTest implements EdgeReader {
   void watcherThatSkippedASnapshotIsStaleWhenItsOwnExpires() throws Exception {
     maxReadCount.set(3);
     setTimes(10_000, 10_000);
-    Iterator<String> lines = openWatch("/a", "");
-    readEvent(lines, "event: heartbeat");
+    // The client does not read yet, so its socket takes only a part of the first snapshot.
+    Iterator<String> lines = openWatch("/shared", "");
     await().pollInterval(Duration.ofMillis(5)).until(() -> answeredReadCount.get() == 2);
     tick.set(6);
     setTimes(10_400, 10_400);
 
-    // The group's snapshot stays fresh. On a slow machine, the pacing delay ends in time for it.
-    assertThat(
-            CompletableFuture.supplyAsync(
-                () -> readEvent(lines, "event: s"), Thread::startVirtualThread))
-        .succeedsWithin(Duration.ofSeconds(15), InstanceOfAssertFactories.STRING)
-        .containsAnyOf("event: stale", "id: 0:6:0");
+    await().until(() -> answeredReadCount.get() == 3);
+    // The group's snapshot stays fresh, and the client's expires within 500 ms.
+    Thread.sleep(1_000);
+
+    readEvent(lines, "event: heartbeat");
+    assertThat(readEvent(lines, "event: s")).startsWith("event: stale");
   }
 
   @Test
   void headRequestLeavesTheConnectionOpenForTheWatch() throws Exception {
     RawClient client = servers.connectClient(server);
     for (String method : List.of("HEAD", "GET")) {
-      client.sendText(formatHead(method + " /_candor/watch?key=/a"));
+      client.sendText(
+          formatHead(
+              method + " /_candor/watch?key=/a" + (method.equals("GET") ? "&checks_age" : "")));
       assertThat(client.readHead().status()).isEqualTo(200);
     }
   }
@@ -254,7 +237,11 @@ class WatchLoopTest implements EdgeReader {
 
   @Test
   void defectEndsOnlyTheWatchesOfItsGroup() throws Exception {
-    assertThat(servers.connectClient(server).sendRequest("GET /_candor/watch?key=/defect").body())
+    assertThat(
+            servers
+                .connectClient(server)
+                .sendRequest("GET /_candor/watch?checks_age&key=/defect")
+                .body())
         .contains("event: stale", "internal_error");
     assertSnapshotArrives();
   }
@@ -264,7 +251,8 @@ class WatchLoopTest implements EdgeReader {
     for (int index = 0; index < 260; index++) {
       RawClient client = servers.connectClient(server);
       client.sendText(
-          formatHead("GET /_candor/watch?key=/" + index, "Last-Event-ID: " + FUTURE_VERSION));
+          formatHead(
+              "GET /_candor/watch?checks_age&key=/" + index, "Last-Event-ID: " + FUTURE_VERSION));
       assertThat(client.readHead().status()).isEqualTo(200);
     }
     await().until(() -> futureReadCount.get() == 256);
@@ -282,7 +270,7 @@ class WatchLoopTest implements EdgeReader {
     // These clients do not read, so their events stay held.
     for (int index = 0; index < 8; index++) {
       RawClient client = servers.connectClient(server);
-      client.sendText(formatHead("GET /_candor/watch?key=/shared" + index));
+      client.sendText(formatHead("GET /_candor/watch?checks_age&key=/shared" + index));
       assertThat(client.readHead().status()).isEqualTo(200);
     }
     await().until(() -> answeredReadCount.get() >= 8);
@@ -298,20 +286,6 @@ class WatchLoopTest implements EdgeReader {
     assertThat(readEvent(lines)).isEqualTo(":");
     assertThat(readEvent(lines)).startsWith("event: stale|id:|").contains("lost_version");
     assertThat(lines).isExhausted();
-  }
-
-  /** Returns the milliseconds from each snapshot's stamp to the sending of the next snapshot. */
-  private List<Long> measureSnapshotIntervals(String key, int count) throws Exception {
-    Iterator<String> lines = openWatch(key, "");
-    String previous = readEvent(lines, "event: heartbeat");
-    List<Long> intervals = new ArrayList<>();
-    while (intervals.size() < count) {
-      readEvent(lines, "event: snapshot.id: 0:" + tick.incrementAndGet() + ":0");
-      String heartbeat = readEvent(lines, "event: heartbeat");
-      intervals.add(parseMillis(heartbeat, "sent_at_ms") - parseMillis(previous, "current_at_ms"));
-      previous = heartbeat;
-    }
-    return intervals;
   }
 
   /** Advances the clock no faster than real time, and keeps the lease new. */
@@ -338,7 +312,10 @@ class WatchLoopTest implements EdgeReader {
       throws IOException, InterruptedException {
     URI url =
         URI.create(
-            "http://127.0.0.1:" + server.getAddress().getPort() + "/_candor/watch?key=" + key);
+            "http://127.0.0.1:"
+                + server.getAddress().getPort()
+                + "/_candor/watch?checks_age&key="
+                + key);
     return http.send(
             HttpRequest.newBuilder(url).header("Last-Event-ID", lastEventId).build(),
             HttpResponse.BodyHandlers.ofLines())

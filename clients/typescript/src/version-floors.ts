@@ -1,0 +1,77 @@
+import type { Entry } from "./entry.js";
+import { compareVersions, mergeVersions, parseVersion, parseVersions } from "./versions.js";
+
+const COLLECTION_TYPE = "application/json; candor=collection";
+/**
+ * A fresh snapshot has every write from before this age, although its version can stay lower: that
+ * of an absent key differs between edges, and a collection keeps its own if its members are
+ * unchanged.
+ */
+const MAX_FLOOR_AGE_MS = 1000;
+
+interface Floor {
+  readonly versions: string;
+  readonly recordedMs: number;
+}
+
+/**
+ * The versions of a watch's keys that its session has just read or written. An open stream knows
+ * nothing of those, so the watch skips the snapshots below them.
+ */
+export class VersionFloors {
+  readonly #watchedKeys: ReadonlySet<string>;
+  readonly #floorsByKey = new Map<string, Floor>();
+  /** Those of the keys one segment below, which apply if the watched key is a collection. */
+  readonly #floorsByParent = new Map<string, Floor>();
+
+  constructor(normalizedKeys: readonly string[]) {
+    this.#watchedKeys = new Set(normalizedKeys);
+  }
+
+  recordReads(entries: readonly Entry[]): void {
+    for (const { key, version } of entries) {
+      this.#raiseFloor(this.#floorsByKey, key, version);
+    }
+  }
+
+  /** Takes the versions of a write, or of a batch, whose lines share only their shard's tick. */
+  recordWrite(keys: readonly string[], versions: string): void {
+    const ticks = parseVersions(versions)
+      .map(({ shard, tick }) => `${shard}:${tick}:0`)
+      .join();
+    for (const key of keys) {
+      this.#raiseFloor(this.#floorsByKey, key, ticks);
+      this.#raiseFloor(this.#floorsByParent, key.slice(0, key.lastIndexOf("/")), ticks);
+    }
+  }
+
+  isBelowFloor(entries: readonly Entry[]): boolean {
+    const nowMs = performance.now();
+    return entries.some(
+      (entry) =>
+        isBelow(entry, this.#floorsByKey.get(entry.key), nowMs) ||
+        (entry.contentType === COLLECTION_TYPE &&
+          isBelow(entry, this.#floorsByParent.get(entry.key), nowMs)),
+    );
+  }
+
+  #raiseFloor(floors: Map<string, Floor>, key: string, added: string): void {
+    if (this.#watchedKeys.has(key)) {
+      const known = floors.get(key)?.versions ?? "";
+      const versions = mergeVersions(known, added);
+      if (versions !== known) {
+        floors.set(key, { versions, recordedMs: performance.now() });
+      }
+    }
+  }
+}
+
+function isBelow(entry: Entry, floor: Floor | undefined, nowMs: number): boolean {
+  if (floor === undefined || nowMs - floor.recordedMs >= MAX_FLOOR_AGE_MS) {
+    return false;
+  }
+  const version = parseVersion(entry.version);
+  return parseVersions(floor.versions).some(
+    (minVersion) => minVersion.shard === version.shard && compareVersions(version, minVersion) < 0,
+  );
+}
