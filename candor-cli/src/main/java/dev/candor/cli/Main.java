@@ -115,10 +115,25 @@ public final class Main {
     }
     return Converters.register(commandLine)
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(Main::executeParsed)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure));
+  }
+
+  /** A key, value or tag that resembles --help must not let a command succeed without running. */
+  private static int executeParsed(CommandLine.ParseResult parsed) {
+    CommandLine command = parsed.asCommandLineList().getLast();
+    CommandLine.ParseResult arguments = command.getParseResult();
+    if (command.isUsageHelpRequested()
+        && !(arguments.matchedPositionals().isEmpty() && arguments.unmatched().isEmpty())) {
+      throw new ParameterException(
+          command,
+          "-h and --help take no arguments; put -- before the arguments if one starts with -");
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static int reportUsageError(ParameterException error) {

@@ -1,6 +1,5 @@
 package dev.candor.client;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.net.URLEncoder;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A causal session. Each read sees everything that the session has read or written, on any edge,
@@ -79,7 +79,8 @@ public final class Session {
     Snapshot snapshot =
         Snapshot.parse(
             response.body(), String.join(", ", response.headers().allValues("Candor-Inputs")));
-    recordSnapshot(snapshot, null); return snapshot;
+    recordSnapshot(snapshot, null);
+    return snapshot;
   }
 
   /**
@@ -262,9 +263,11 @@ public final class Session {
   }
 
   /** The watch with {@code ownFloors}, which reports the snapshot, never goes below it anyway. */
- private void recordSnapshot(Snapshot snapshot, @Nullable VersionFloors ownFloors) {
+  private void recordSnapshot(Snapshot snapshot, @Nullable VersionFloors ownFloors) {
     addVersions(new VersionVector(snapshot.entries().stream().map(Entry::version).toList()));
-    watchFloors.stream().filter(floors -> !floors.equals(ownFloors)).forEach(floors -> snapshot.entries().forEach(floors::recordRead));
+    watchFloors.stream()
+        .filter(floors -> !floors.equals(ownFloors))
+        .forEach(floors -> snapshot.entries().forEach(floors::recordRead));
   }
 
   private VersionVector sendWrite(Request request, String routingKey) {

@@ -105,12 +105,12 @@ class SessionTest {
   }
 
   @Test
-  void only503FromACandorNodeProvesThatNothingWasWritten() {
+  void no503ProvesThatNothingWasWritten() {
     second.close();
     first.addAnswer(503, "{\"cause\":\"overloaded\"}").addAnswer(401, "");
     first.addAnswer(503, "upstream connect error").addAnswer(401, "");
 
-    assertThatThrownBy(() -> session.put("/a", "x")).isExactlyInstanceOf(CandorException.class);
+    assertThatThrownBy(() -> session.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
     assertThatThrownBy(() -> session.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
   }
 
@@ -135,7 +135,7 @@ class SessionTest {
     TickRange unanswered = getTicks(second.requests.getFirst());
     assertThat(unanswered.maxTick()).isBetween(50_000L, 60_000L);
     assertThat(getTicks(second.requests.getLast()).maxTick())
-        .isEqualTo(unanswered.minTick() + TickRange.IDEMPOTENCY_TICKS);
+        .isEqualTo(getTicks(first.requests.getFirst()).minTick() + TickRange.IDEMPOTENCY_TICKS);
   }
 
   @Test

@@ -68,7 +68,9 @@ class ReloadAndLogIT {
       assertThat(edge.get("/app/page").statusCode()).isEqualTo(404);
       URI watchUrl =
           URI.create(
-              "http://127.0.0.1:" + edge.getHttpPort() + "/_candor/watch?key=/accounts/bob/a");
+              "http://127.0.0.1:"
+                  + edge.getHttpPort()
+                  + "/_candor/watch?checks_age&key=/accounts/bob/a");
       Stream<String> events =
           client
               .send(HttpRequest.newBuilder(watchUrl).build(), HttpResponse.BodyHandlers.ofLines())

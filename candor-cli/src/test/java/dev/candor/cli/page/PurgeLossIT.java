@@ -252,7 +252,6 @@ class PurgeLossIT {
   }
 
   @Test
-  @ExpectedToFail
   void stoppingEdgeWaitsForTheResponseThatNamesAPurge() throws Exception {
     startCluster(1);
     addTaggedPage("article");

@@ -72,6 +72,9 @@ public interface ManagedNode extends AutoCloseable {
    */
   void leave();
 
+  /** Blocks the shutdown thread while a response that may name purges can still arrive. */
+  default void waitForUnsafeRequests() {}
+
   /** Runs after the transport has closed. */
   @Override
   void close();

@@ -220,7 +220,7 @@ public final class NodeRuntime implements AutoCloseable {
       // It may have won an election in the meantime.
       node.leave();
     }
-    Objects.requireNonNull(clientPort).drain(REQUEST_DRAIN_TIMEOUT);
+    Objects.requireNonNull(clientPort).drain(REQUEST_DRAIN_TIMEOUT, node::waitForUnsafeRequests);
     if (context.self().role() == Role.EDGE) {
       context.transport().execute(statusSource::announceDeparture);
       node.leave();

@@ -62,7 +62,7 @@ public final class EdgeServer implements ManagedNode {
   private final ReplaceableHandler contentHandler;
   private final WatchHandler watchHandler;
   private final ReplaceableHandler handler;
-  private @Nullable PageHandler pageHandler;
+  private volatile @Nullable PageHandler pageHandler;
   private final SeedResolver seedResolver;
   private final TickRecorder tickRecorder;
   private final StatusSource statusSource;
@@ -211,6 +211,14 @@ public final class EdgeServer implements ManagedNode {
   @Override
   public Object explain(String key, long nowNanos) {
     return node.explain(key, nowNanos);
+  }
+
+  @Override
+  public void waitForUnsafeRequests() {
+    PageHandler pages = pageHandler;
+    if (pages != null) {
+      pages.waitForUnsafeRequests();
+    }
   }
 
   @Override

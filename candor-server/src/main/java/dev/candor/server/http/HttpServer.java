@@ -107,9 +107,11 @@ public final class HttpServer implements AutoCloseable {
 
   /**
    * Answers pipelined requests, stops accepting, lets requests in progress finish, and closes, all
-   * within {@code timeout}.
+   * within {@code timeout} and the time that {@code waitForRequests} blocks.
+   *
+   * @param waitForRequests runs once no connection takes a further request
    */
-  public void drain(Duration timeout) {
+  public void drain(Duration timeout, Runnable waitForRequests) {
     long startNanos = System.nanoTime();
     awaitPipelinedRequests(startNanos + timeout.toNanos() / 2);
     long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
@@ -119,6 +121,7 @@ public final class HttpServer implements AutoCloseable {
     connections.newCloseFuture().awaitUninterruptibly(noticeMillis);
     connections.forEach(
         channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.DRAIN));
+    waitForRequests.run();
     connections.newCloseFuture().awaitUninterruptibly(remainingMillis - noticeMillis);
     close();
   }

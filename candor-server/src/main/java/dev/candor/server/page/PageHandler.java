@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.page.CachedPage;
+import dev.candor.core.page.EdgePages;
 import dev.candor.core.page.PageFailure;
 import dev.candor.core.page.PageRequest;
 import dev.candor.core.read.ReadResult;
@@ -24,8 +25,13 @@ import dev.candor.server.upstream.ProxyHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class PageHandler implements HttpHandler {
   /** Bounds the mesh thread's task queue while that thread is slow. */
   private static final int MAX_MISS_COUNT = 16_384;
+
+  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final AsciiString[] CONDITION_NAMES = {
     HttpHeaderNames.IF_NONE_MATCH,
@@ -52,6 +60,9 @@ public final class PageHandler implements HttpHandler {
   private final CaffeinePageCache cache;
 
   private final Semaphore missPermits = new Semaphore(MAX_MISS_COUNT);
+
+  /** The response timeout of each unsafe request that has no outcome yet. */
+  private final Map<PassThrough, Duration> unsafeRequests = new ConcurrentHashMap<>();
 
   /** Must run before the mesh thread starts, or on it. */
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
@@ -100,6 +111,20 @@ public final class PageHandler implements HttpHandler {
       Predicate<String> keyFilter = router.getKeyFilter();
       Thread.startVirtualThread(() -> cache.removeRejectedSlots(keyFilter));
     };
+  }
+
+  /**
+   * Blocks until each unsafe request has an outcome. One that is still being uploaded gets its
+   * response timeout from now, after the waits for its intent and its permit.
+   */
+  public void waitForUnsafeRequests() {
+    long deadlineNanos =
+        System.nanoTime()
+            + 2 * EdgePages.PURGE_TIMEOUT_NANOS
+            + unsafeRequests.values().stream().mapToLong(Duration::toNanos).max().orElse(0);
+    while (!unsafeRequests.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(DRAIN_POLL_NANOS);
+    }
   }
 
   @Override
@@ -209,7 +234,17 @@ public final class PageHandler implements HttpHandler {
 
   private void forward(RoutedRequest routed) {
     List<Version> after = Requests.parseAfter(routed.exchange().getHeaders(), shardCount);
-    new PassThrough(services, routed).start(after, reserveRead(routed));
+    var request = new PassThrough(services, routed);
+    Runnable release = reserveRead(routed);
+    if (!request.isSafe()) {
+      unsafeRequests.put(request, routed.getResponseTimeout(services.getConfig()));
+    }
+    request.start(
+        after,
+        () -> {
+          unsafeRequests.remove(request);
+          release.run();
+        });
   }
 
   /** Counts a read against the limits, or throws a 503. Returns the action that undoes it. */

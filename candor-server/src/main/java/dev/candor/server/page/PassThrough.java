@@ -82,6 +82,10 @@ final class PassThrough implements UpstreamCall.Listener, Renderer {
             isSafe ? List.of() : routed.listDeclaredTags());
   }
 
+  boolean isSafe() {
+    return isSafe;
+  }
+
   /**
    * Starts the request, and runs {@code endListener} when its read on the mesh thread has ended.
    */

@@ -217,7 +217,7 @@ class HttpServerTest {
     HttpExchange held = handler.heldExchanges.take();
     await().until(() -> server.getConnectionCount() == 2);
 
-    Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1)));
+    Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1), () -> {}));
     assertThat(idleClient.readUntilClosed()).isEmpty();
     held.respond(createText("finished"));
 
@@ -234,7 +234,7 @@ class HttpServerTest {
     HttpExchange held = handler.heldExchanges.take();
     held.getEventLoop().submit(() -> {}).get();
 
-    Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1)));
+    Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1), () -> {}));
     await().until(() -> drainer.getState() == Thread.State.TIMED_WAITING);
     held.respond(createText("finished"));
 

@@ -141,7 +141,7 @@ class HttpsTest {
     HttpExchange held = handler.heldExchanges.take();
     assertThat(sendRequest(createRequest("/other")).body()).isEqualTo("GET /other");
 
-    Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1)));
+    Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1), () -> {}));
     assertThat(drainer.join(Duration.ofMillis(400))).isFalse();
     held.respond(TestHandler.createText("finished"));
     assertThat(pending.get().body()).isEqualTo("finished");
