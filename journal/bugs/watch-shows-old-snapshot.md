@@ -1,6 +1,6 @@
 # Watches showed old snapshots as fresh
 
-Found by a model that tested the clients, the example and the load balancers and wrote none of the code. Open for clients that ignore `heartbeat`, and for an edge's oscillator that is over 0.1% faster than the client's clock.
+Found by a model that tested the clients, the example and the load balancers and wrote none of the code. Open for an edge's oscillator that is over 0.1% faster than the client's clock.
 
 **Symptom.** Prices 13 to 60 s old appeared without a warning: with a slow Java listener or browser handler, on a slow link behind a load balancer, and in a browser whose edge was paused. The example also never reconnected after a 503. After the first fix, a Java watch behind a one-way delay of 270 ms still showed a value for 1,185 ms after its replacement.
 
@@ -35,9 +35,17 @@ A reading takes about 40 ns in place of 27. The first takes 95 ms, so an edge ma
 
 A client whose own clock is slewed slow has the same error. The Java client keeps its clocks: a native call in a library makes Java 25 print a warning unless each application enables native access, and Windows has no such call. A browser cannot make it at all.
 
-**Test.** `WatchStateTest`, `WatchTest`, `EdgeWatchTest`, `WatchLoopTest`, `WatchScriptIT` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`. Expected to fail: `WatchLoopTest.clientThatChecksNoAgeGetsNoReplacedSnapshotFromABuffer` and `WatchStateTest.fastClockOfTheEdgeDoesNotHideAGrowingDelay`.
+**Test.** `WatchStateTest`, `WatchTest`, `EdgeWatchTest`, `WatchLoopTest`, `WatchScriptIT` and `BrowserClientIT.portfolioPageUpdatesAndTurnsStaleInAPartitionOrPause`. Expected to fail: `WatchStateTest.fastClockOfTheEdgeDoesNotHideAGrowingDelay`.
 
 **Cost.** One more write of about 70 bytes per snapshot, and 4 heartbeats a second in place of 2; 6 with a lease 300 ms old, and 20 at most. One more request and snapshot a minute, with a second connection for that moment. A client whose round trip exceeds two thirds of what the lease leaves of 1 s reports stale. A client without `checks_age` gets fewer snapshots above 32 KiB/s, each up to 500 ms later.
+
+## A watch without the check is refused
+
+A model that wrote none of the code ran a plain `EventSource` in Chromium. It showed prices 15 s old at a paused edge, and 10 s old with a handler of 100 ms and no fault.
+
+Since no edge can bound that, a GET or POST without `checks_age` now gets 400 `unchecked_age`, and the pacing is deleted. A HEAD, with which the clients open their connection, needs no such parameter. The parameter is the client's own claim: one that sends it and ignores heartbeats is as stale as before. Renaming the events would have hidden them from that client, but also from every right one.
+
+`WatchLoopTest.clientThatChecksNoAgeIsRefused` replaces the expected failure and the test of pacing. `watcherThatSkippedASnapshotIsStaleWhenItsOwnExpires` made its watcher skip by pacing; it now fills the socket, and accepts only `stale`. The cost is an upgrade step for plain clients.
 
 ## Independent test
 

@@ -1,0 +1,21 @@
+# A session's watch showed values below the session's own write
+
+Found by a model that tested predictions from the code and wrote none of it.
+
+**Symptom.** A session wrote 1, 2, 3 and so on to a key that it watched 100 ms from the origin. 26 to 29 of about 30 snapshots arrived after a higher value had been acknowledged, in both clients.
+
+**Cause.** `Candor-After` is sent only when a stream opens.
+
+**Fix.** The session tells each of its watches the versions at which it reads or writes that watch's keys, and the members of its collections. The watch skips a snapshot below one of those, at the moment of delivery, and reports stale if the one before expires meanwhile. A version counts for 1 s, after which every fresh snapshot includes it. An event now names a collection's content type, so that a write below a plain key skips nothing.
+
+| Option | Why not |
+| --- | --- |
+| Reconnect after each call of the session | A whole snapshot for each write. |
+| Wait for a heartbeat from after the session's last call | A session that reads any key ten times a second would never get a snapshot. |
+| Compare with the session's version of the shard | An unchanged key stays below that. |
+
+**Test.** `WatchTest.snapshotBelowAVersionOfTheSessionIsSkipped`, and four cases in `watch.test.ts`.
+
+**Limit.** Versions that the session learns without their keys, through `addVersions`, `recordCommits` or the past of another key, reach an open watch only through its 1 s bound.
+
+**Cost.** A session that writes a watched key faster than its edge learns of it gets no snapshot until it pauses.
