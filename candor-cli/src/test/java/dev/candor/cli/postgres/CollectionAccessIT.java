@@ -132,7 +132,8 @@ class CollectionAccessIT {
         .atMost(PostgresCluster.TIMEOUT)
         .until(() -> edge.get(key).body().matches("(?s).*(secret|this node's settings).*"));
     URI watchUrl =
-        URI.create("http://127.0.0.1:" + edge.getHttpPort() + "/_candor/watch?checks_age&key=" + key);
+        URI.create(
+            "http://127.0.0.1:" + edge.getHttpPort() + "/_candor/watch?checks_age&key=" + key);
     try (HttpClient client = HttpClient.newHttpClient();
         Stream<String> lines =
             client
