@@ -51,19 +51,17 @@ final class CanaryClient implements AutoCloseable {
       TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
   private final CandorClient writer;
   private final HttpClient reader;
-  private final Optional<String> token;
   private final Duration startTimeout;
   private final AtomicLong nextWarningNanos = new AtomicLong();
   private long probedNanos = readNanos();
 
   CanaryClient(TargetOptions target) throws IOException {
-    token = target.readToken();
     startTimeout = target.getTimeout();
     CandorClient.Builder writerBuilder =
         CandorClient.builder()
             .origins(target.resolveUrls(TargetOptions.Port.ORIGIN))
             .timeout(REQUEST_TIMEOUT);
-    token.ifPresent(writerBuilder::bearerToken);
+    target.readToken().ifPresent(writerBuilder::bearerToken);
     HttpClient.Builder readerBuilder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -127,10 +125,9 @@ final class CanaryClient implements AutoCloseable {
         invokedNanos, readNanos(), outcome, List.of(Item.of(key, version, body)), after);
   }
 
-  /** Reads one key, or a snapshot of several. */
+  /** Reads one key, or a snapshot of several. It sends no token, with which an edge could write. */
   Read readKeys(Edge edge, List<String> keys) throws InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder(edge.url().resolve(formatTarget(keys)));
-    token.ifPresent(value -> request.header("Authorization", "Bearer " + value));
     long invokedNanos = readNanos();
     CompletableFuture<HttpResponse<byte[]>> pending =
         reader.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
@@ -172,7 +169,9 @@ final class CanaryClient implements AutoCloseable {
     String version = response.headers().firstValue("Candor-Version").orElse("");
     if ((status != 200 && status != 404) || version.isEmpty()) {
       throw new IllegalArgumentException(
-          "expected status 200 or 404 with Candor-Version, but got status " + status);
+          "expected status 200 or 404 with Candor-Version, but got status "
+              + status
+              + (status == 401 || status == 403 ? "; canary keys need a public route" : ""));
     }
     if (keys.size() == 1) {
       return List.of(

@@ -2,12 +2,14 @@ package dev.candor.cli.request;
 
 import dev.candor.client.CandorClient;
 import dev.candor.client.Session;
+import dev.candor.server.config.ConfigException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,15 +46,22 @@ public final class PurgeCommand implements Callable<Integer> {
       throw new ParameterException(
           Objects.requireNonNull(spec).commandLine(), "Missing a TAG, a PATH or --prefix");
     }
-    List<String> resolved = subjects.stream().map(target::resolveKey).toList();
-    List<String> tags = resolved.stream().filter(subject -> !subject.startsWith("/")).toList();
+    // The URL of a page names the site, which must not get the write token.
+    Stream.concat(subjects.stream(), prefixes.stream())
+        .forEach(
+            argument ->
+                ConfigException.require(
+                    !TargetOptions.isUrl(argument),
+                    argument,
+                    "is a URL; pass only its path, and name the origin with --url"));
+    List<String> tags = subjects.stream().filter(subject -> !subject.startsWith("/")).toList();
     try (CandorClient client = target.openClient(TargetOptions.Port.ORIGIN)) {
       Session session = after.openSession(client);
       if (!tags.isEmpty()) {
         session.purgeTags(tags);
       }
-      resolved.stream().filter(subject -> subject.startsWith("/")).forEach(session::purgePath);
-      session.purgePrefixes(prefixes.stream().map(target::resolveKey).toList());
+      subjects.stream().filter(subject -> subject.startsWith("/")).forEach(session::purgePath);
+      session.purgePrefixes(prefixes);
       target.printResult(
           Map.of("version", session.getVersions().toString()), session.getVersions());
     }

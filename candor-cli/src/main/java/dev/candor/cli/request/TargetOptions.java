@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -139,15 +140,35 @@ public final class TargetOptions {
     return timeout;
   }
 
-  /** Returns the key that {@code keyOrUrl} names. A full URL also selects the node. */
+  /**
+   * Returns the key that {@code keyOrUrl} names. A full URL also selects the node, unless that
+   * would send the token to another than the user has named.
+   */
   String resolveKey(String keyOrUrl) {
-    if (!keyOrUrl.matches("https?://.*")) {
+    if (!isUrl(keyOrUrl)) {
       return keyOrUrl;
     }
     URI url = Ports.parseHttpUrl(keyOrUrl);
     String base = url.getScheme() + "://" + url.getRawAuthority();
-    urls = List.of(URI.create(base));
+    URI node = URI.create(base);
+    ConfigException.require(
+        urls.isEmpty()
+            ? dataDirectory == null || isLocalNode(node)
+            : urls.stream().anyMatch(named -> named.resolve("/").equals(node.resolve("/"))),
+        keyOrUrl,
+        "names another node than --url, --data-dir or an earlier argument; pass only the key");
+    urls = List.of(node);
     return keyOrUrl.substring(base.length());
+  }
+
+  static boolean isUrl(String argument) {
+    return argument.matches("https?://.*");
+  }
+
+  private boolean isLocalNode(URI url) {
+    ClusterManifest manifest = ClusterManifest.read(Objects.requireNonNull(dataDirectory));
+    return Stream.concat(manifest.origins().stream(), manifest.edges().stream())
+        .anyMatch(node -> node.url().equals(url));
   }
 
   public List<URI> resolveUrls(Port port) {

@@ -51,6 +51,11 @@ public final class NodeSecurity implements AutoCloseable {
       }
       adminOptions = addTls(HttpOptions.createDefault(), credentials);
       HttpOptions plainOptions = HttpOptions.create(config.http());
+      if (config.role() == Role.ORIGIN
+          && credentials != null
+          && (clientCertificate != null || !config.http().tls())) {
+        plainOptions = plainOptions.withForwardingTls(credentials::newHttpsHandler);
+      }
       clientOptions =
           clientCertificate != null
               ? plainOptions.withTls(clientCertificate::newHandler)

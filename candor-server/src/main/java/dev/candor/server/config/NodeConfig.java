@@ -182,16 +182,34 @@ public record NodeConfig(
 
   /** Returns the base URL at which clients reach an origin. Its entry in the settings prevails. */
   public URI getOriginUrl(int shard, Replica announced) {
-    Replica target =
-        shards.get(shard).stream()
-            .filter(entry -> entry.getMeshAddress().equals(announced.address()))
-            .findFirst()
-            .map(ReplicaConfig::toReplica)
-            .orElse(announced);
-    String scheme = hasClientTls() ? "https://" : "http://";
+    Replica target = findListedReplica(shard, announced);
+    return target.url() != null
+        ? URI.create(target.url())
+        : formatDirectUrl(target, hasClientTls());
+  }
+
+  /**
+   * Returns the base URL to which an origin forwards writes. With certificates it bypasses any
+   * proxy, since only the origin itself can present its own.
+   */
+  public URI getForwardingUrl(int shard, Replica announced) {
+    return security.isEnabled()
+        ? formatDirectUrl(findListedReplica(shard, announced), true)
+        : getOriginUrl(shard, announced);
+  }
+
+  private Replica findListedReplica(int shard, Replica announced) {
+    return shards.get(shard).stream()
+        .filter(entry -> entry.getMeshAddress().equals(announced.address()))
+        .findFirst()
+        .map(ReplicaConfig::toReplica)
+        .orElse(announced);
+  }
+
+  private static URI formatDirectUrl(Replica target, boolean hasTls) {
     return URI.create(
-        Objects.requireNonNullElse(
-            target.url(), scheme + new Address(target.address().host(), target.httpPort())));
+        (hasTls ? "https://" : "http://")
+            + new Address(target.address().host(), target.httpPort()));
   }
 
   public Address getAdvertisedAddress() {

@@ -27,7 +27,6 @@ public record SecurityConfig(
         (caFile == null) == (certificateFile == null) && (caFile == null) == (keyFile == null),
         "",
         "ca_file, certificate_file and key_file must be set together");
-    ConfigException.require(revokedFile == null || caFile != null, "revoked_file", "needs ca_file");
   }
 
   public boolean isEnabled() {
@@ -43,6 +42,7 @@ public record SecurityConfig(
     if (caFile != null && certificateFile != null && keyFile != null) {
       return Credentials.load(certificateFile, keyFile, caFile, revokedFile);
     }
+    ConfigException.require(revokedFile == null, "security.revoked_file", "needs ca_file");
     ConfigException.require(
         isLoopbackOnly || allowPlaintext,
         "security",

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     of a body, or to drain a full send buffer
  * @param idleTimeout how long a connection stays open between requests
  * @param tls creates the TLS handler of each new connection, or null for cleartext
+ * @param forwardingTls replaces {@code tls} for another origin, or null if {@code tls} serves it
  * @param hasShortReads whether each connection gets only a short turn in an iteration of its loop
  */
 public record HttpOptions(
@@ -27,6 +28,7 @@ public record HttpOptions(
     Duration clientTimeout,
     Duration idleTimeout,
     @Nullable Function<ByteBufAllocator, SslHandler> tls,
+    @Nullable Function<ByteBufAllocator, SslHandler> forwardingTls,
     boolean hasShortReads) {
   public static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
   public static final int MAX_HEADER_BYTES = 32 << 10;
@@ -42,7 +44,7 @@ public record HttpOptions(
       Duration clientTimeout,
       Duration idleTimeout,
       @Nullable Function<ByteBufAllocator, SslHandler> tls) {
-    this(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, false);
+    this(maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, null, false);
   }
 
   public static HttpOptions createDefault() {
@@ -71,11 +73,28 @@ public record HttpOptions(
 
   public HttpOptions withTls(Function<ByteBufAllocator, SslHandler> factory) {
     return new HttpOptions(
-        maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, factory, hasShortReads);
+        maxConnections,
+        maxBufferedBytes,
+        clientTimeout,
+        idleTimeout,
+        factory,
+        forwardingTls,
+        hasShortReads);
+  }
+
+  public HttpOptions withForwardingTls(Function<ByteBufAllocator, SslHandler> factory) {
+    return new HttpOptions(
+        maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, factory, hasShortReads);
   }
 
   public HttpOptions withShortReads(boolean isEnabled) {
     return new HttpOptions(
-        maxConnections, maxBufferedBytes, clientTimeout, idleTimeout, tls, isEnabled);
+        maxConnections,
+        maxBufferedBytes,
+        clientTimeout,
+        idleTimeout,
+        tls,
+        forwardingTls,
+        isEnabled);
   }
 }

@@ -1,6 +1,7 @@
 package dev.candor.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -25,6 +26,8 @@ import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a connection's Netty pipeline: HTTP/1.1, or over TLS whichever version ALPN selects. */
 record Pipelines(ServerState server, HttpHandler handler) {
@@ -50,7 +53,22 @@ record Pipelines(ServerState server, HttpHandler handler) {
                       MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES)
                   .maxMessagesPerRead(1));
     }
-    var tlsFactory = server.getOptions().tls();
+    HttpOptions options = server.getOptions();
+    if (options.forwardingTls() == null) {
+      addHandlers(channel, options.tls());
+    } else {
+      channel
+          .pipeline()
+          .addLast(
+              new ForwardingDetector(
+                  options.clientTimeout(),
+                  isOrigin ->
+                      addHandlers(channel, isOrigin ? options.forwardingTls() : options.tls())));
+    }
+  }
+
+  private void addHandlers(
+      Channel channel, @Nullable Function<ByteBufAllocator, SslHandler> tlsFactory) {
     if (tlsFactory == null) {
       configureHttp1(channel);
       return;

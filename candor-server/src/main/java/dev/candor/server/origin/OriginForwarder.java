@@ -9,6 +9,7 @@ import dev.candor.core.origin.WriteResult;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.Problem;
+import dev.candor.server.security.Credentials;
 import dev.candor.server.store.ShardStore;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,19 +39,27 @@ final class OriginForwarder implements AutoCloseable {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Exceeds the time for which a {@link ShardClient} repeats a write. */
+  private static final long RETIREMENT_DELAY_SECONDS = 30;
+
   private final NodeContext context;
   private final LocalShard localShard;
 
-  /** By the replicas that each was created for. */
-  private final Map<ReplicaSet, ShardClient> shardClients = new ConcurrentHashMap<>();
+  /**
+   * The connections that were verified with one generation of the certificates.
+   *
+   * @param shardClients by the replicas that each was created for
+   */
+  private record Pool(
+      long generation, HttpClient client, Map<ReplicaSet, ShardClient> shardClients) {}
 
-  private @Nullable HttpClient client;
+  private @Nullable Pool pool;
 
   OriginForwarder(NodeContext context, LocalShard localShard) {
     this.context = context;
     this.localShard = localShard;
     if (context.config().shards().size() > 1) {
-      Thread.ofPlatform().daemon().name("forwarder-init").start(this::getClient);
+      Thread.ofPlatform().daemon().name("forwarder-init").start(this::getPool);
     }
   }
 
@@ -70,8 +80,8 @@ final class OriginForwarder implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (client != null) {
-      client.shutdownNow();
+    if (pool != null) {
+      pool.client.shutdownNow();
     }
   }
 
@@ -89,7 +99,11 @@ final class OriginForwarder implements AutoCloseable {
     shardClient.suggestTick(localShard.getStatus().position().tick());
     int leaderIndex = localShard.getLeaderIndex(shard);
     if (leaderIndex != ShardStore.NO_LEADER) {
-      shardClient.recordLeader(context.getOriginUrl(shard, leaderIndex));
+      shardClient.recordLeader(
+          context
+              .config()
+              .getForwardingUrl(
+                  shard, context.topology().replicas().getReplica(shard, leaderIndex)));
     }
     // The monotonic clock is read first, so that a pause in between shortens the time.
     LongSupplier deadlineNanos =
@@ -114,6 +128,8 @@ final class OriginForwarder implements AutoCloseable {
 
   private ShardClient getShardClient(int shard) {
     ReplicaSet set = context.topology().replicas().listSets().get(shard);
+    Pool current = getPool();
+    Map<ReplicaSet, ShardClient> shardClients = current.shardClients;
     ShardClient known = shardClients.get(set);
     if (known != null) {
       return known;
@@ -121,10 +137,9 @@ final class OriginForwarder implements AutoCloseable {
     shardClients.keySet().removeIf(other -> other.shard() == shard && !other.equals(set));
     List<URI> urls =
         set.listVoters().stream()
-            .map(voter -> context.config().getOriginUrl(shard, voter))
+            .map(voter -> context.config().getForwardingUrl(shard, voter))
             .toList();
-    HttpClient httpClient = getClient();
-    return shardClients.computeIfAbsent(set, _ -> new ShardClient(httpClient, urls));
+    return shardClients.computeIfAbsent(set, _ -> new ShardClient(current.client, urls));
   }
 
   private static Problem describeFailure(CandorException failure) {
@@ -139,18 +154,28 @@ final class OriginForwarder implements AutoCloseable {
             failure.getDetail());
   }
 
-  /** Creating the client loads the JDK's TLS classes, which must not delay the node's start. */
-  private synchronized HttpClient getClient() {
-    if (client == null) {
-      HttpClient.Builder builder =
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .connectTimeout(CONNECT_TIMEOUT);
-      if (context.credentials() != null) {
-        builder.sslContext(context.credentials().getClientContext());
-      }
-      client = builder.build();
+  /**
+   * Replaces the pool after a reload of the certificates, because an open connection is never
+   * verified again. Creating the first loads the JDK's TLS classes, which must not delay the start.
+   */
+  private synchronized Pool getPool() {
+    Credentials credentials = context.credentials();
+    long generation = credentials == null ? 0 : credentials.getGeneration();
+    if (pool != null && pool.generation == generation) {
+      return pool;
     }
-    return client;
+    if (pool != null) {
+      CompletableFuture.delayedExecutor(RETIREMENT_DELAY_SECONDS, TimeUnit.SECONDS)
+          .execute(pool.client::shutdownNow);
+    }
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    if (credentials != null) {
+      builder.sslContext(credentials.createForwardingContext());
+    }
+    pool = new Pool(generation, builder.build(), new ConcurrentHashMap<>());
+    return pool;
   }
 }

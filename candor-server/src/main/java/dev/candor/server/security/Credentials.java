@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * uses the files' latest valid content. Thread-safe, so the nodes of one process share an instance.
  */
 public final class Credentials implements AutoCloseable {
+  /** In the ALPN list of a client, asks a client port for the node's own certificate. */
+  public static final String FORWARDING_PROTOCOL = "candor-forwarding";
+
   private static final String PROTOCOL = "TLSv1.3";
   private static final int SESSION_TIMEOUT_SECONDS = 60;
 
@@ -156,6 +159,11 @@ public final class Credentials implements AutoCloseable {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK does not support " + PROTOCOL, e);
     }
+  }
+
+  /** As {@link #getClientContext}, for the client port of another origin. */
+  public SSLContext createForwardingContext() {
+    return new ForwardingContext(getClientContext());
   }
 
   /** Throws unless the current authorities accept the peer of {@code session} as an origin. */
