@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
  */
 final class ClockEvidence {
   /** Synchronized origins differ by this much, so a smaller offset proves nothing of a database. */
-  private static final long WALL_CLOCK_ERROR_MICROS = 2_000;
+  private static final long WALL_CLOCK_ERROR_MICROS = CommitTimes.CLOCK_ERROR_MICROS;
 
   /** The result of {@link #findSkewInstants} if instants prove nothing. */
   static final long UNBOUNDED_SKEW = Long.MAX_VALUE;

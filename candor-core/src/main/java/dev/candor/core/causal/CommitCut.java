@@ -2,11 +2,13 @@ package dev.candor.core.causal;
 
 import dev.candor.client.Version;
 import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeyHashes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds the ticks at which one snapshot reads shards that follow databases: the lowest ones, from
@@ -14,6 +16,9 @@ import java.util.stream.IntStream;
  *
  * <p>The search only raises the ticks and the instant, until neither condition raises them further.
  * It waits whenever a shard has not closed the instant yet, so it can wait for the farthest one.
+ *
+ * <p>Clocks differ a little, so a boundary is ambiguous if one shard changed a key of the snapshot
+ * just before it and another shard just after it. The search then takes the next one.
  */
 public final class CommitCut {
   /**
@@ -25,6 +30,19 @@ public final class CommitCut {
 
   /** A dependency on a shard that has been silent this long is not waited for. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * Keys that change within the clocks' error at each boundary have no provable cut. After this
+   * many instants the search trusts the clocks, since it would otherwise never end
+   * (journal/bugs/small-clock-error-inverts-commit-order.md).
+   */
+  private static final int MAX_AMBIGUOUS_INSTANTS = 8;
+
+  /** The keys of a snapshot. */
+  public interface KeyMatcher {
+    /** Returns whether {@code hashes} may contain one of them that belongs to {@code shard}. */
+    boolean matchesAny(int shard, KeyHashes hashes);
+  }
 
   /** The state of a search. */
   public enum Status {
@@ -38,6 +56,7 @@ public final class CommitCut {
 
   private final CausalState state;
   private final int[] shards;
+  private final KeyMatcher keys;
   private final long[] appliedTicks;
   private final long[] ticks;
   private long instant;
@@ -48,10 +67,12 @@ public final class CommitCut {
   private long[] alignedTicks = {};
   private long alignedNanos;
   private int roundCount;
+  private long firstAmbiguousInstant = Long.MAX_VALUE;
   private long pursuitStartNanos = Long.MAX_VALUE;
 
   /** Each of {@code shards} must {@linkplain ShardStream#hasDatabase have a database}. */
-  public CommitCut(CausalState state, int[] shards) {
+  public CommitCut(CausalState state, int[] shards, KeyMatcher keys) {
+    this.keys = keys;
     this.state = state;
     this.shards = shards;
     appliedTicks =
@@ -63,7 +84,7 @@ public final class CommitCut {
    * Returns whether all {@code shards} have closed the instants of the current {@code versions}.
    */
   public static boolean areClosed(
-      CausalState state, int[] shards, List<Version> versions, long nowNanos) {
+      CausalState state, int[] shards, KeyMatcher keys, List<Version> versions, long nowNanos) {
     long latest = 0;
     for (Version version : versions) {
       CommitTimeline timeline = state.getStream(version.shard()).timeline;
@@ -74,7 +95,8 @@ public final class CommitCut {
         return false;
       }
     }
-    return findSkewInstants(state, shards, nowNanos) == 0;
+    return isMarginClosed(state, shards, keys, latest)
+        && findSkewInstants(state, shards, nowNanos) == 0;
   }
 
   /**
@@ -84,7 +106,7 @@ public final class CommitCut {
    * @return {@link Long#MAX_VALUE} until either proves one
    */
   public static long findProofTick(
-      CausalState state, int shard, List<Version> versions, long nowNanos) {
+      CausalState state, int shard, KeyMatcher keys, List<Version> versions, long nowNanos) {
     long stampedTick = state.findCommitOrderTick(shard, versions);
     CommitTimeline timeline = state.getStream(shard).timeline;
     if (timeline == null) {
@@ -96,6 +118,10 @@ public final class CommitCut {
       if (other != null && version.shard() != shard) {
         long skewInstants = timeline.clock.findSkewInstants(other.clock, nowNanos);
         long versionInstant = other.findInstant(version.tick());
+        if (skewInstants == 0
+            && keys.matchesAny(version.shard(), other.findEndKeys(versionInstant))) {
+          skewInstants = 1;
+        }
         if (skewInstants == ClockEvidence.UNBOUNDED_SKEW
             || !other.isClosed(versionInstant)
             || state.getStream(version.shard()).getReceivedTick() < version.tick()) {
@@ -133,15 +159,63 @@ public final class CommitCut {
         return Status.UNORDERED;
       }
       status = closeDependencies(nowNanos);
-      if (status != Status.FOUND || !raiseInstant()) {
-        return status == Status.FOUND && skewInstants > 0 ? Status.SKEWED : status;
+      if (status != Status.FOUND) {
+        return status;
+      } else if (raiseInstant()) {
+        continue;
+      } else if (skewInstants > 0) {
+        return Status.SKEWED;
+      } else if (isAlwaysAmbiguous()) {
+        return Status.FOUND;
+      } else if (!isMarginClosed(state, shards, keys, instant)) {
+        return Status.WAITING;
+      } else if (!isAmbiguous(instant)) {
+        return Status.FOUND;
       }
+      firstAmbiguousInstant = Math.min(firstAmbiguousInstant, instant);
+      instant++;
     }
   }
 
   /** Returns the tick of {@code shard} in a cut that was found. */
   public long getTick(int shard) {
     return ticks[shard];
+  }
+
+  /** Returns whether {@link #isAmbiguous} has all that it needs for the closed {@code instant}. */
+  private static boolean isMarginClosed(
+      CausalState state, int[] shards, KeyMatcher keys, long instant) {
+    for (int shard : shards) {
+      if (keys.matchesAny(shard, getTimeline(state, shard).findEndKeys(instant))) {
+        for (int other : shards) {
+          if (other != shard && !getTimeline(state, other).isClosed(instant + 1)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether a commit after {@code lastInstant} may have preceded one that it includes. */
+  private boolean isAmbiguous(long lastInstant) {
+    for (int shard : shards) {
+      if (keys.matchesAny(shard, getTimeline(state, shard).findEndKeys(lastInstant))) {
+        for (int other : shards) {
+          if (other != shard
+              && keys.matchesAny(other, getTimeline(state, other).findStartKeys(lastInstant + 1))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The boundaries before the search count too, so that such keys need not wait at each read. */
+  private boolean isAlwaysAmbiguous() {
+    return instant - firstAmbiguousInstant >= MAX_AMBIGUOUS_INSTANTS
+        || LongStream.range(instant - MAX_AMBIGUOUS_INSTANTS, instant).allMatch(this::isAmbiguous);
   }
 
   private static long findSkewInstants(CausalState state, int[] shards, long nowNanos) {

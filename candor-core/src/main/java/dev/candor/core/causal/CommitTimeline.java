@@ -3,6 +3,7 @@ package dev.candor.core.causal;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeyHashes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -69,6 +70,32 @@ final class CommitTimeline {
       }
     }
     return 0;
+  }
+
+  /** Returns the received keys that changed in the first margin of {@code instant}. */
+  KeyHashes findStartKeys(long instant) {
+    KeyHashes keys = KeyHashes.NONE;
+    for (CommitTimes.Span span : spans.reversed()) {
+      if (span.lastInstant() < instant) {
+        break;
+      } else if (span.firstInstant() == instant) {
+        keys = keys.union(span.startKeys());
+      }
+    }
+    return keys;
+  }
+
+  /** Returns those of the last margin. A span of the whole history does not name them. */
+  KeyHashes findEndKeys(long instant) {
+    KeyHashes keys = KeyHashes.NONE;
+    for (CommitTimes.Span span : spans.reversed()) {
+      if (span.lastInstant() < instant) {
+        break;
+      } else if (span.lastInstant() == instant) {
+        keys = keys.union(span.fromTick() == 0 ? KeyHashes.ALL : span.endKeys());
+      }
+    }
+    return keys;
   }
 
   /** Returns an instant that some commit through {@code tick} reaches, or 0. */

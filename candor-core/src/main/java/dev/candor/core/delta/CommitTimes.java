@@ -3,6 +3,7 @@ package dev.candor.core.delta;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,17 +19,55 @@ import org.jspecify.annotations.Nullable;
 public record CommitTimes(long openInstant, ClockOffset clockOffset, List<Span> spans) {
   public static final long INSTANT_MICROS = 25_000;
 
+  /** Synchronized clocks differ by up to this much. */
+  public static final long CLOCK_ERROR_MICROS = 2_000;
+
   /** A merge joins older spans. Only a snapshot that arrived before them could cut between them. */
   private static final int MAX_SPAN_COUNT = 32;
 
-  /** The ticks {@code (fromTick, toTick]} stored commits of these instants. */
-  public record Span(long fromTick, long toTick, long firstInstant, long lastInstant) {
+  /** The parts of an instant that another database's clock may count to the adjacent one. */
+  public enum Margin {
+    NONE,
+    START,
+    END;
+
+    public static Margin of(long commitMicros) {
+      long offsetMicros = Math.floorMod(commitMicros, INSTANT_MICROS);
+      return offsetMicros < CLOCK_ERROR_MICROS
+          ? START
+          : offsetMicros >= INSTANT_MICROS - CLOCK_ERROR_MICROS ? END : NONE;
+    }
+  }
+
+  /**
+   * The ticks {@code (fromTick, toTick]} stored commits of these instants.
+   *
+   * @param startKeys the keys that they changed in {@link Margin#START} of {@code firstInstant}
+   * @param endKeys those in {@link Margin#END} of {@code lastInstant}
+   */
+  public record Span(
+      long fromTick,
+      long toTick,
+      long firstInstant,
+      long lastInstant,
+      KeyHashes startKeys,
+      KeyHashes endKeys) {
+    public Span(long fromTick, long toTick, long firstInstant, long lastInstant) {
+      this(fromTick, toTick, firstInstant, lastInstant, KeyHashes.NONE, KeyHashes.NONE);
+    }
+
+    public Span withMargins(KeyHashes newStartKeys, KeyHashes newEndKeys) {
+      return new Span(fromTick, toTick, firstInstant, lastInstant, newStartKeys, newEndKeys);
+    }
+
     public Span join(Span later) {
       return new Span(
           Math.min(fromTick, later.fromTick),
           later.toTick,
           Math.min(firstInstant, later.firstInstant),
-          later.lastInstant);
+          later.lastInstant,
+          later.firstInstant > firstInstant ? startKeys : startKeys.union(later.startKeys),
+          later.lastInstant > lastInstant ? later.endKeys : endKeys.union(later.endKeys));
     }
 
     /** Returns whether a join with {@code later} loses no boundary. */
@@ -96,6 +135,41 @@ public record CommitTimes(long openInstant, ClockOffset clockOffset, List<Span> 
                   openInstant - input.readSignedVarLong(),
                   openInstant - input.readSignedVarLong());
             }));
+  }
+
+  boolean hasMargins() {
+    for (Span span : spans) {
+      if (!span.startKeys.isEmpty() || !span.endKeys.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  int countMarginHashes() {
+    int count = 0;
+    for (Span span : spans) {
+      count += span.startKeys.hashes().size() + span.endKeys.hashes().size();
+    }
+    return count;
+  }
+
+  /** {@link #encode} omits these fields of the spans, which 0.10.0 does not know. */
+  byte[] encodeMargins() {
+    WireWriter writer = new WireWriter();
+    for (Span span : spans) {
+      span.startKeys.encode(writer);
+      span.endKeys.encode(writer);
+    }
+    return writer.toByteArray();
+  }
+
+  CommitTimes withMargins(WireReader reader) {
+    List<Span> completed = new ArrayList<>();
+    for (Span span : spans) {
+      completed.add(span.withMargins(KeyHashes.decode(reader), KeyHashes.decode(reader)));
+    }
+    return new CommitTimes(openInstant, clockOffset, List.copyOf(completed));
   }
 
   private static long estimateInstant(long tick) {

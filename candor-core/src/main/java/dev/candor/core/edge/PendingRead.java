@@ -8,6 +8,7 @@ import dev.candor.core.cache.EntryStore;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.CommitCut;
 import dev.candor.core.causal.ShardStream;
+import dev.candor.core.delta.KeyHashes;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Topology;
 import dev.candor.core.read.HitPath;
@@ -215,7 +216,8 @@ final class PendingRead {
     boolean isProven = true;
     for (Input input : inputs) {
       long throughTick = context.store.getCurrentThrough(getEntry(input));
-      if (throughTick < CommitCut.findProofTick(state, input.shard, versions, nowNanos)) {
+      if (throughTick
+          < CommitCut.findProofTick(state, input.shard, this::matchesAny, versions, nowNanos)) {
         if (throughTick < input.stream.getReceivedTick()) {
           return restartRead(nowNanos);
         }
@@ -273,7 +275,12 @@ final class PendingRead {
       }
     }
     return databaseShards.length < 2
-        || CommitCut.areClosed(state, databaseShards, listVersions(), nowNanos);
+        || CommitCut.areClosed(state, databaseShards, this::matchesAny, listVersions(), nowNanos);
+  }
+
+  private boolean matchesAny(int shard, KeyHashes hashes) {
+    return !hashes.isEmpty()
+        && inputs.stream().anyMatch(input -> input.shard == shard && hashes.mayContain(input.key));
   }
 
   private List<Version> listVersions() {
@@ -285,7 +292,7 @@ final class PendingRead {
       return false;
     }
     if (databaseShards.length > 1) {
-      cut = cut != null ? cut : new CommitCut(state, databaseShards);
+      cut = cut != null ? cut : new CommitCut(state, databaseShards, this::matchesAny);
       CommitCut.Status status = cut.advanceSearch(nowNanos);
       if (status == CommitCut.Status.WAITING) {
         return false;

@@ -1,6 +1,7 @@
 package dev.candor.core.origin;
 
 import dev.candor.core.delta.CommitTimes;
+import dev.candor.core.delta.KeyHashes;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class CommitInstants {
   private long queuedInstant;
 
   private CommitTimes.@Nullable Span runningSpan;
+  private List<PendingWrite> runningWrites = List.of();
 
   CommitInstants(StampAuthority authority) {
     this.authority = authority;
@@ -49,6 +51,7 @@ final class CommitInstants {
   void startCommit(long tick, List<PendingWrite> writes) {
     if (authority.hasDatabase() && !writes.isEmpty()) {
       long first = findFirstInstant(writes);
+      runningWrites = writes;
       runningSpan =
           first == 0
               ? new CommitTimes.Span(tick - 1, tick, getLatestInstant(), getLatestInstant())
@@ -63,7 +66,12 @@ final class CommitInstants {
     }
     List<CommitTimes.Span> spans = List.of();
     if (runningSpan != null && runningSpan.toTick() <= toTick) {
-      spans = List.of(runningSpan);
+      spans =
+          List.of(
+              runningSpan.withMargins(
+                  collectKeys(runningSpan.firstInstant(), CommitTimes.Margin.START),
+                  collectKeys(runningSpan.lastInstant(), CommitTimes.Margin.END)));
+      runningWrites = List.of();
       sealedInstant = runningSpan.lastInstant();
       runningSpan = null;
     }
@@ -83,6 +91,16 @@ final class CommitInstants {
     return authority.hasDatabase()
         ? new CommitTimes(openInstant, authority.getClockOffset(), List.of()).withoutHistory(tick)
         : null;
+  }
+
+  private KeyHashes collectKeys(long instant, CommitTimes.Margin margin) {
+    KeyHashes keys = KeyHashes.NONE;
+    for (PendingWrite write : runningWrites) {
+      if (write.getRequest().margin() == margin && write.getRequest().instant() == instant) {
+        keys = keys.union(write.getMarginKeys());
+      }
+    }
+    return keys;
   }
 
   private long getLatestInstant() {

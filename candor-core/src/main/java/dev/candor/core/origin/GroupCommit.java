@@ -66,6 +66,7 @@ final class GroupCommit {
     }
     RecordWriter records =
         new RecordWriter(shard, view, keyIndex, metadata, mutations, changeCount);
+    MarginKeys.assignKeys(writes, view, records.getCollectionCatalog());
     for (PendingWrite write : writes) {
       results.add(applyOnce(write.getRequest(), records, view, idempotencyLog));
     }

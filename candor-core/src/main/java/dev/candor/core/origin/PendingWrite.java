@@ -1,6 +1,7 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.delta.KeyHashes;
 import java.util.function.Consumer;
 
 /** A write and its callback, which runs at most once. */
@@ -10,6 +11,7 @@ final class PendingWrite {
   private final long arrivalNanos;
   private final long byteCount;
   private boolean isComplete;
+  private KeyHashes marginKeys = KeyHashes.NONE;
 
   PendingWrite(WriteRequest request, Consumer<WriteResult> callback, long arrivalNanos) {
     this.request = request;
@@ -23,6 +25,15 @@ final class PendingWrite {
 
   WriteRequest getRequest() {
     return request;
+  }
+
+  /** Returns the result of {@link MarginKeys}, once the write's commit is built. */
+  KeyHashes getMarginKeys() {
+    return marginKeys;
+  }
+
+  void setMarginKeys(KeyHashes keys) {
+    marginKeys = keys;
   }
 
   /** A source's writes are already acknowledged, so they never expire. */

@@ -1,6 +1,7 @@
 package dev.candor.core.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.delta.CommitTimes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourcePosition if not null, stored with the changes: their position in an external log. An
  *     empty one keeps the stored position, and only orders the request
  * @param instant when the source committed the changes, as in {@code CommitTimes}; or 0
+ * @param margin where in {@code instant} that was
  * @param ownRecords if not null, records of the shard itself that are stored with the changes
  */
 public record WriteRequest(
@@ -21,6 +23,7 @@ public record WriteRequest(
     byte @Nullable [] sourcePosition,
     Delivery delivery,
     long instant,
+    CommitTimes.Margin margin,
     @Nullable Mutations ownRecords) {
   public WriteRequest(
       List<Change> changes,
@@ -28,7 +31,15 @@ public record WriteRequest(
       Precondition precondition,
       byte @Nullable [] sourcePosition,
       Delivery delivery) {
-    this(ChangeBatch.of(changes), after, precondition, sourcePosition, delivery, 0, null);
+    this(
+        ChangeBatch.of(changes),
+        after,
+        precondition,
+        sourcePosition,
+        delivery,
+        0,
+        CommitTimes.Margin.NONE,
+        null);
   }
 
   public WriteRequest(
@@ -46,16 +57,35 @@ public record WriteRequest(
   public static WriteRequest createSourced(
       List<Change> changes, List<Version> after, byte[] position, long instant) {
     return new WriteRequest(
-        ChangeBatch.of(changes), after, Precondition.NONE, position, Delivery.LOCAL, instant, null);
+        ChangeBatch.of(changes),
+        after,
+        Precondition.NONE,
+        position,
+        Delivery.LOCAL,
+        instant,
+        CommitTimes.Margin.NONE,
+        null);
   }
 
   public WriteRequest withOwnRecords(Mutations records) {
     return new WriteRequest(
-        changes, after, precondition, sourcePosition, delivery, instant, records);
+        changes, after, precondition, sourcePosition, delivery, instant, margin, records);
+  }
+
+  public WriteRequest withMargin(CommitTimes.Margin newMargin) {
+    return new WriteRequest(
+        changes, after, precondition, sourcePosition, delivery, instant, newMargin, ownRecords);
   }
 
   static WriteRequest createInternal(List<Change> changes, Mutations ownRecords) {
     return new WriteRequest(
-        ChangeBatch.of(changes), List.of(), Precondition.NONE, null, Delivery.LOCAL, 0, ownRecords);
+        ChangeBatch.of(changes),
+        List.of(),
+        Precondition.NONE,
+        null,
+        Delivery.LOCAL,
+        0,
+        CommitTimes.Margin.NONE,
+        ownRecords);
   }
 }

@@ -7,6 +7,7 @@ import dev.candor.core.delta.ClockOffset;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
+import dev.candor.core.delta.KeyHashes;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.LeaseClock;
@@ -15,12 +16,17 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot of shards 0 and 1, out of three whose databases have correct clocks. */
 class CommitCutTest {
   private static final EpochChain.Link FIRST_EPOCH = new EpochChain.Link(1, 0, 0);
   private static final long INSTANT_NANOS = 1_000 * CommitTimes.INSTANT_MICROS;
+  private static final List<String> KEY_NAMES = List.of("/price", "/balance");
+  private static final CommitCut.KeyMatcher KEYS =
+      (shard, hashes) -> hashes.mayContain(KEY_NAMES.get(shard));
 
   private final CausalState state = new CausalState(3, 0);
   private final DeltaReceiver receiver =
@@ -52,14 +58,14 @@ class CommitCutTest {
   /** Shard 0's ticks are ahead, so each unknown dependency raises shard 1 to a later instant. */
   @Test
   void lateThirdShardDoesNotCountAsAWrongClock() {
-    CommitCut cut = new CommitCut(state, new int[] {0, 1});
+    CommitCut cut = createCut();
     for (long tick = 1_025; tick <= 1_800; tick += 25) {
       instant++;
       receiveCommit(0, tick + 50, Dependencies.of(new long[] {0, 0, tick + 50}));
       receiveCommit(1, tick, Dependencies.NONE);
       if (tick == 1_200) {
         state.raiseFloor(1_100);
-        cut = new CommitCut(state, new int[] {0, 1});
+        cut = createCut();
       }
       if (tick >= 1_200) {
         assertThat(cut.advanceSearch(getNowNanos())).isEqualTo(CommitCut.Status.WAITING);
@@ -89,8 +95,7 @@ class CommitCutTest {
     receiveDelta(
         0, 1, 1_500, Dependencies.NONE, new CommitTimes(instant, ClockOffset.ZERO, List.of()));
 
-    assertThat(new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos()))
-        .isEqualTo(CommitCut.Status.WAITING);
+    assertThat(createCut().advanceSearch(getNowNanos())).isEqualTo(CommitCut.Status.WAITING);
   }
 
   /** A new leader reports the offset of its own samples. */
@@ -106,8 +111,7 @@ class CommitCutTest {
     receiveCommit(0, 1_050, Dependencies.NONE);
     receiveCommit(1, 1_050, Dependencies.NONE);
 
-    assertThat(new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos()))
-        .isEqualTo(CommitCut.Status.UNORDERED);
+    assertThat(createCut().advanceSearch(getNowNanos())).isEqualTo(CommitCut.Status.UNORDERED);
   }
 
   /** The jump takes no real time, so the misdated commit can still be hidden by a lease. */
@@ -131,7 +135,9 @@ class CommitCutTest {
     receiveStampedDelta(1, 1_025, stampNanos, distantTimes);
 
     assertThat(state.getStream(0).isLeaseLive(getNowNanos())).isTrue();
-    assertThat(CommitCut.findProofTick(state, 1, List.of(new Version(0, 1_025, 0)), getNowNanos()))
+    assertThat(
+            CommitCut.findProofTick(
+                state, 1, KEYS, List.of(new Version(0, 1_025, 0)), getNowNanos()))
         .isEqualTo(Long.MAX_VALUE);
   }
 
@@ -164,6 +170,75 @@ class CommitCutTest {
     assertThat(state.findCommitOrderTick(1, versions)).isEqualTo(1_050);
   }
 
+  @ParameterizedTest
+  @CsvSource({"/price, /balance, 1075", "/other, /balance, 1050", "/price, /other, 1050"})
+  void boundaryBetweenCloseCommitsOfTheKeysIsSkipped(
+      String startKey, String endKey, long expectedTick) {
+    instant++;
+    receiveMargins(1_025, List.of(), List.of());
+    instant++;
+    receiveMargins(1_050, List.of(), List.of(endKey));
+    CommitCut cut = createCut();
+    boolean isInMargin = endKey.equals("/balance");
+    assertThat(cut.advanceSearch(getNowNanos()))
+        .isEqualTo(isInMargin ? CommitCut.Status.WAITING : CommitCut.Status.FOUND);
+    assertThat(
+            CommitCut.areClosed(
+                state, new int[] {0, 1}, KEYS, List.of(new Version(1, 1_050, 0)), getNowNanos()))
+        .isEqualTo(!isInMargin);
+
+    instant++;
+    receiveMargins(1_075, List.of(startKey), List.of());
+
+    assertThat(cut.advanceSearch(getNowNanos())).isEqualTo(CommitCut.Status.FOUND);
+    assertThat(cut.getTick(0)).isEqualTo(expectedTick);
+  }
+
+  @Test
+  void keysThatChangeAtEveryBoundaryAreServedWithoutAWait() {
+    receiveAmbiguousBoundaries();
+
+    assertThat(createCut().advanceSearch(getNowNanos())).isEqualTo(CommitCut.Status.FOUND);
+  }
+
+  @Test
+  @ExpectedToFail("no cut of such keys is provable, so this contradicts their convergence")
+  void keysThatChangeAtEveryBoundaryAreNotCutBetweenCloseCommits() {
+    receiveAmbiguousBoundaries();
+
+    assertThat(createCut().advanceSearch(getNowNanos())).isNotEqualTo(CommitCut.Status.FOUND);
+  }
+
+  private void receiveAmbiguousBoundaries() {
+    for (long tick = 1_025; tick <= 1_250; tick += 25) {
+      instant++;
+      receiveMargins(tick, KEY_NAMES, KEY_NAMES);
+    }
+  }
+
+  /**
+   * Receives commits of the previous instant: at its start on shard 0, and at its end on shard 1.
+   */
+  private void receiveMargins(long tick, List<String> startKeys, List<String> endKeys) {
+    var span = new CommitTimes.Span(tick - 1, tick, instant - 1, instant - 1);
+    List<CommitTimes.Span> spans =
+        List.of(
+            span.withMargins(KeyHashes.of(startKeys), KeyHashes.NONE),
+            span.withMargins(KeyHashes.NONE, KeyHashes.of(endKeys)));
+    for (int shard = 0; shard < spans.size(); shard++) {
+      receiveDelta(
+          shard,
+          1,
+          tick,
+          Dependencies.NONE,
+          new CommitTimes(instant, ClockOffset.ZERO, List.of(spans.get(shard))));
+    }
+  }
+
+  private CommitCut createCut() {
+    return new CommitCut(state, new int[] {0, 1}, KEYS);
+  }
+
   private void jumpClock() {
     instant += LeaseClock.JUMP_NANOS / INSTANT_NANOS;
     for (int shard = 0; shard < state.getShardCount(); shard++) {
@@ -175,7 +250,7 @@ class CommitCutTest {
     instant++;
     receiveCommit(0, tick, Dependencies.NONE);
     receiveCommit(1, tick, Dependencies.NONE);
-    return new CommitCut(state, new int[] {0, 1}).advanceSearch(getNowNanos());
+    return createCut().advanceSearch(getNowNanos());
   }
 
   private void receiveStampedDelta(int shard, long toTick, long stampNanos, CommitTimes times) {

@@ -39,7 +39,35 @@ class CommitTimesTest {
         .isEqualTo(new CommitTimes.Span(TICK + 1_989, TICK + 2_000, INSTANT + 99, INSTANT + 99));
   }
 
+  @Test
+  void codecAndMergeKeepTheKeysOfTheMargins() {
+    KeyHashes first = KeyHashes.of(List.of("/first"));
+    KeyHashes second = KeyHashes.of(List.of("/second"));
+    Delta merged =
+        Delta.merge(
+            List.of(
+                createDelta(0, INSTANT, first, KeyHashes.NONE),
+                createDelta(1, INSTANT, second, KeyHashes.ALL),
+                createDelta(2, INSTANT + 1, KeyHashes.NONE, first)));
+
+    assertThat(
+            DeltaFrame.decode(new WireReader(encodeDelta(merged)))
+                .getRow(0)
+                .getCommitTimes()
+                .spans())
+        .containsExactly(
+            new CommitTimes.Span(
+                TICK + 9, TICK + 20, INSTANT, INSTANT, first.union(second), KeyHashes.ALL),
+            new CommitTimes.Span(
+                TICK + 29, TICK + 30, INSTANT + 1, INSTANT + 1, KeyHashes.NONE, first));
+  }
+
   private static Delta createDelta(int index, long instant) {
+    return createDelta(index, instant, KeyHashes.NONE, KeyHashes.NONE);
+  }
+
+  private static Delta createDelta(
+      int index, long instant, KeyHashes startKeys, KeyHashes endKeys) {
     long toTick = TICK + 10L * (index + 1);
     return new Delta(
         0,
@@ -52,7 +80,8 @@ class CommitTimesTest {
         new CommitTimes(
             instant,
             new ClockOffset(-index, 300 - 100L * index),
-            List.of(new CommitTimes.Span(toTick - 1, toTick, instant, instant))));
+            List.of(
+                new CommitTimes.Span(toTick - 1, toTick, instant, instant, startKeys, endKeys))));
   }
 
   private static byte[] encodeDelta(Delta delta) {

@@ -6,6 +6,8 @@ import dev.candor.client.Version;
 import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.collection.SortColumn;
 import dev.candor.core.collection.WildcardPattern;
+import dev.candor.core.delta.CommitTimes;
+import dev.candor.core.delta.KeyHashes;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import java.nio.charset.StandardCharsets;
@@ -359,6 +361,31 @@ class CollectionModelTest {
             .limit(limit)
             .map(row -> "{\"id\":%d,\"price\":%d}".formatted(row.id, row.price))
             .collect(Collectors.joining(",", "[", "]"));
+  }
+
+  /** The row is in book A in the store, and in B after the commit's first write. */
+  @Test
+  void marginNamesTheCollectionsThatItsWriteLeavesAndEnters() {
+    commitChanges(List.of(createDefinition(7), new Row(1, "A", 1, 1).toChange()));
+    PendingWrite first = createWrite(new Row(1, "B", 1, 1).toChange(), CommitTimes.Margin.START);
+    PendingWrite second = createWrite(new Row(1, "C", 1, 1).toChange(), CommitTimes.Margin.END);
+    PendingWrite truncation =
+        createWrite(Truncation.createStart("/orders/*"), CommitTimes.Margin.END);
+
+    MarginKeys.assignKeys(List.of(first, second, truncation), store.openSnapshot(), catalog);
+
+    assertThat(first.getMarginKeys())
+        .isEqualTo(KeyHashes.of(List.of("/orders/1", "/books/A", "/books/B")));
+    assertThat(second.getMarginKeys())
+        .isEqualTo(KeyHashes.of(List.of("/orders/1", "/books/B", "/books/C")));
+    assertThat(truncation.getMarginKeys()).isEqualTo(KeyHashes.ALL);
+  }
+
+  private static PendingWrite createWrite(Change change, CommitTimes.Margin margin) {
+    return new PendingWrite(
+        WriteRequest.createSourced(List.of(change), List.of(), new byte[1], 1).withMargin(margin),
+        _ -> {},
+        0);
   }
 
   /** A limit of 0 removes the definition. */

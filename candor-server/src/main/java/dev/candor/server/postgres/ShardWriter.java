@@ -1,6 +1,7 @@
 package dev.candor.server.postgres;
 
 import dev.candor.client.Version;
+import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.Precondition;
@@ -89,7 +90,7 @@ final class ShardWriter {
   void writeChanges(
       List<Change> changes, List<Version> confirmedDependencies, @Nullable Checkpoint checkpoint)
       throws InterruptedException {
-    writeTransaction(changes, confirmedDependencies, checkpoint, 0);
+    writeTransaction(changes, confirmedDependencies, checkpoint, 0, CommitTimes.Margin.NONE);
   }
 
   /** Like {@link #writeChanges}, for a write that makes a commit of {@code instant} visible. */
@@ -97,12 +98,14 @@ final class ShardWriter {
       List<Change> changes,
       List<Version> confirmedDependencies,
       @Nullable Checkpoint checkpoint,
-      long instant)
+      long instant,
+      CommitTimes.Margin margin)
       throws InterruptedException {
     removeCompleted();
     byte[] position = checkpoint == null ? new byte[0] : checkpoint.encodePosition();
     WriteRequest request =
-        WriteRequest.createSourced(changes, confirmedDependencies, position, instant);
+        WriteRequest.createSourced(changes, confirmedDependencies, position, instant)
+            .withMargin(margin);
     long byteCount = WRITE_OVERHEAD_BYTES;
     if (checkpoint != null) {
       if (lastCheckpoint == null || !checkpoint.hasStateOf(lastCheckpoint)) {

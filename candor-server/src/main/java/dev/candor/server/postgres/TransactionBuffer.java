@@ -2,6 +2,7 @@ package dev.candor.server.postgres;
 
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
+import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.StoreSnapshot;
 import dev.candor.core.origin.Truncation;
@@ -35,6 +36,7 @@ final class TransactionBuffer implements ChangeSink {
   private final Checkpoint previous;
   private final WalMessage.Begin begin;
   private long instant;
+  private CommitTimes.Margin margin;
   private final Map<String, Change> changes = new LinkedHashMap<>();
 
   /** Withholdings, truncations and releases, which are stored after the changes. */
@@ -53,6 +55,7 @@ final class TransactionBuffer implements ChangeSink {
   private final long maxByteCount;
   private boolean isLarge;
   private boolean hasContent;
+  private boolean releasesTable;
   private long expectedCount;
   private long addedCount;
 
@@ -67,7 +70,9 @@ final class TransactionBuffer implements ChangeSink {
     this.misplacedRows = misplacedRows;
     this.previous = previous;
     this.begin = begin;
-    instant = context.authority().getDatabaseClock().assignInstant(begin.commitMicros());
+    long commitMicros = context.authority().getDatabaseClock().assignMicros(begin.commitMicros());
+    instant = commitMicros / CommitTimes.INSTANT_MICROS;
+    margin = CommitTimes.Margin.of(commitMicros);
     maxByteCount = context.config().getTransactionBufferBytes();
   }
 
@@ -78,6 +83,7 @@ final class TransactionBuffer implements ChangeSink {
   /** A write claims that the shard has every commit before its instant. */
   void setInstant(long provenInstant) {
     instant = provenInstant;
+    margin = CommitTimes.Margin.NONE;
   }
 
   /** Lets a transaction be {@link #isLarge} before it has outgrown the buffer. */
@@ -111,6 +117,8 @@ final class TransactionBuffer implements ChangeSink {
     finalChanges.add(createWithholding(table, reason));
     if (reason != null) {
       withheldPatterns.add(table.key().toString());
+    } else {
+      releasesTable = true;
     }
   }
 
@@ -277,15 +285,18 @@ final class TransactionBuffer implements ChangeSink {
   /** Returns the new checkpoint. {@code servedTables} has the signatures by key pattern. */
   Checkpoint commitChanges(Map<String, TableSignature> servedTables, Members members)
       throws InterruptedException {
+    boolean changesRows = !changes.isEmpty() || !truncatedTemplates.isEmpty() || releasesTable;
     Checkpoint checkpoint =
         previous
             .withState(servedTables, hasContent ? begin : previous.transaction())
             .withMembers(members)
             .withServed(
-                isEmpty() ? previous.served() : previous.served().withChangeLsn(begin.commitLsn()));
+                changesRows
+                    ? previous.served().withChangeLsn(begin.commitLsn())
+                    : previous.served());
     List<Change> all = takeChanges();
     all.addAll(finalChanges);
-    writer.writeTransaction(all, dependencies.versions(), checkpoint, instant);
+    writer.writeTransaction(all, dependencies.versions(), checkpoint, instant, margin);
     sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
     if (!truncatedTemplates.isEmpty()) {
       writer.awaitTruncation();

@@ -48,7 +48,8 @@ public final class SimulatedDatabase {
     byte[] position = ByteBuffer.allocate(Integer.BYTES).putInt(log.size() + 1).array();
     log.add(
         new Commit(
-            WriteRequest.createSourced(changes, after, position, readInstant()),
+            WriteRequest.createSourced(changes, after, position, readInstant())
+                .withMargin(CommitTimes.Margin.of(readMicros())),
             scheduler.getNowNanos(),
             onSealed));
   }
@@ -77,10 +78,12 @@ public final class SimulatedDatabase {
   }
 
   private long readInstant() {
+    return readMicros() / CommitTimes.INSTANT_MICROS;
+  }
+
+  private long readMicros() {
     // The epoch is far enough back for any step.
-    return (scheduler.getNowNanos() + clockOffsetNanos + 86_400 * Scheduler.SECOND)
-        / 1_000
-        / CommitTimes.INSTANT_MICROS;
+    return (scheduler.getNowNanos() + clockOffsetNanos + 86_400 * Scheduler.SECOND) / 1_000;
   }
 
   private record Fence(long startNanos, long commitNanos, long instant, int logSize) {}

@@ -96,6 +96,14 @@ class CommitOrderTest {
     assertThat(refusedCount).isZero();
   }
 
+  /** Commits are 1 ms apart, so the step inverts the timestamps of consecutive ones. */
+  @ParameterizedTest
+  @CsvSource({"17, 2", "18, -2", "19, 2"})
+  void unmeasuredSkewOfSynchronizedClocksInvertsNothing(long seed, long stepMillis) {
+    assertThat(runWorkload(seed, 1, 0, stepMillis, 0).violations()).isEmpty();
+    assertThat(refusedCount).isZero();
+  }
+
   /** The inversions also show that the checker detects them. */
   @ParameterizedTest
   @CsvSource({"9, 5", "9, 20"})

@@ -37,11 +37,11 @@ public final class DatabaseClock {
   }
 
   /**
-   * Returns the instant of the stream's next commit: the running maximum of the timestamps, which
-   * the WAL has out of order. The maximum is limited to the database's present time, so that a
-   * clock that was ahead does not freeze it.
+   * Returns the time of the stream's next commit: the running maximum of the timestamps, which the
+   * WAL has out of order. The maximum is limited to the database's present time, so that a clock
+   * that was ahead does not freeze it.
    */
-  public synchronized long assignInstant(long walMicros) {
+  public synchronized long assignMicros(long walMicros) {
     long commitMicros = walMicros + WAL_EPOCH_MICROS;
     if (lastSample != null) {
       long localMicros = readLocalMicros();
@@ -53,7 +53,7 @@ public final class DatabaseClock {
               localMicros + lastSample.maxMicros() + CommitTimes.INSTANT_MICROS);
     }
     latestCommitMicros = Math.max(latestCommitMicros, commitMicros);
-    return latestCommitMicros / CommitTimes.INSTANT_MICROS;
+    return latestCommitMicros;
   }
 
   /** Returns the instant of a timestamp alone, without the running maximum. */

@@ -3,6 +3,7 @@ package dev.candor.server.postgres.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.delta.ClockOffset;
+import dev.candor.core.delta.CommitTimes;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -13,19 +14,19 @@ class DatabaseClockTest {
   @Test
   void instantIsTheRunningMaximumAndRecoversFromAClockThatWasAhead() {
     recordSamples(1, 0);
-    long first = clock.assignInstant(1_000_000);
-    assertThat(clock.assignInstant(999_000)).isEqualTo(first);
-    assertThat(clock.assignInstant(3_601_000_000L)).isEqualTo(first + 144_000);
+    long first = assignInstant(1_000_000);
+    assertThat(assignInstant(999_000)).isEqualTo(first);
+    assertThat(assignInstant(3_601_000_000L)).isEqualTo(first + 144_000);
     assertThat(clock.getRecentOffset().minMicros()).isGreaterThan(3_599_000_000L);
     now = now.plusSeconds(1);
-    assertThat(clock.assignInstant(2_025_000)).isEqualTo(first + 42);
+    assertThat(assignInstant(2_025_000)).isEqualTo(first + 42);
   }
 
   @Test
   void wrongOriginClockDoesNotChangeInstants() {
-    long expected = new DatabaseClock(() -> now.plusSeconds(5)).assignInstant(6_000_000);
+    long expected = new DatabaseClock(() -> now.plusSeconds(5)).assignMicros(6_000_000);
     recordSamples(1, 5_000_000);
-    assertThat(clock.assignInstant(6_000_000)).isEqualTo(expected);
+    assertThat(clock.assignMicros(6_000_000)).isEqualTo(expected);
   }
 
   @Test
@@ -46,6 +47,10 @@ class DatabaseClockTest {
     assertThat(clock.getRecentOffset()).isEqualTo(new ClockOffset(0, -60_000));
     recordSamples(80, 0);
     assertThat(clock.getRecentOffset()).isEqualTo(ClockOffset.ZERO);
+  }
+
+  private long assignInstant(long walMicros) {
+    return clock.assignMicros(walMicros) / CommitTimes.INSTANT_MICROS;
   }
 
   private void recordSamples(int count, long offsetMicros) {
