@@ -6,7 +6,7 @@
 
 **Cause.** Every reason for a snapshot was treated alike.
 
-**Fix.** The checkpoint has a `ServedPosition`: the LSN of the last transaction that changed the store, and the start time of a server that had it. Before a snapshot, `LossCheck` looks for a proof:
+**Fix.** The checkpoint has a `ServedPosition`: the LSN of the last transaction that changed a served row, and the start time of a server that had it. Before a snapshot, `LossCheck` looks for a proof:
 
 | Server | Proof |
 | --- | --- |
@@ -20,6 +20,6 @@ Options that lost: the last stored transaction is usually a fence, so it would r
 **What cannot be told apart.** In one execution, the server restarts, its slot is dropped, and a row is updated, all while no origin is connected. In the other, a base backup is restored and the WAL grows as far. Both show a new start time, no slot and a differing row. Both need an operator.
 A commit that the lost primary acknowledged and no origin stored leaves no trace at all.
 
-**Tests.** `PostgresLossIT`, and `CheckpointTest.positionKeepsTheServedPositionOrEstimatesIt`. Two tests of `PostgresRecoveryIT` expected the silent reversion. They now expect the refusal, accept the loss, and keep their assertions.
+**Tests.** `PostgresLossIT`, and `CheckpointTest.positionKeepsTheServedPositionOrEstimatesIt`. Two tests of `PostgresRecoveryIT`, and `PostgresListedStandbyIT.listedStandbyThatAnswersNeedNotReplicate`, expected the silent reversion. They now expect the refusal, accept the loss, and keep their assertions.
 
 **Cost.** A lossy failover refuses its shard until an operator acts. Without a proof, the tables are read twice. The position's record grows by 26 bytes, which 0.10.0 ignores.

@@ -9,6 +9,6 @@
 **Fix.** After the import, which reads no row, `SourceSession.awaitCommits` waits until every transaction that the snapshot shows has ended. PostgreSQL's own fix has the same condition.
 Requiring the fixed releases lost because distributions lack them. Waiting for all running transactions lost because a long one would delay the snapshot a third time.
 
-**Test.** `PostgresStalledCommitIT`.
+**Test.** `PostgresStalledCommitIT`. `PostgresRowsIT.slotThatIsAdvancedDuringASnapshotLosesNoChange` recognizes the same moment of a snapshot by its new last statement.
 
 **Cost.** Two queries for each snapshot.

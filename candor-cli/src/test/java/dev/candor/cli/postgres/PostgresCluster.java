@@ -148,6 +148,7 @@ record PostgresCluster(LocalCluster nodes) implements AutoCloseable {
   void acceptLoss(String refusedKey) throws InterruptedException {
     ClusterManifest.Node leader = awaitLoss(refusedKey);
     assertRefusedAfterLease(refusedKey);
+    assertThat(nodes.getMetric(leader, "candor_origin_state", "rolled_back")).isOne();
     Candor.Result result = Candor.run("store", "accept-loss", "--url", leader.adminUrl());
     assertThat(result.exitCode()).as(result.toString()).isZero();
   }

@@ -52,6 +52,7 @@ class PostgresListedStandbyIT {
       cluster.nodes().getControl().startNode("origin-0");
       cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "unreplicated"));
       promoteAndUpdate(standby);
+      cluster.acceptLoss(KEY);
       cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
     }
   }

@@ -53,6 +53,8 @@ class PostgresLossIT {
       writeValue(primary, cluster, "replicated");
       awaitRow(standby, "SELECT id FROM items WHERE value = 'replicated'");
       stopReplication(primary, standby);
+      cluster.nodes().getControl().killNode(ORIGIN);
+      cluster.nodes().getControl().startNode(ORIGIN);
       Thread.sleep(Duration.ofMillis(1_500)); // The origin stores a fence every second.
       cluster.awaitFence();
 

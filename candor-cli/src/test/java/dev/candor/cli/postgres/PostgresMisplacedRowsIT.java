@@ -3,12 +3,14 @@ package dev.candor.cli.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.checker.Promise;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults and encodings that must not leave a misplaced row at 404. */
 class PostgresMisplacedRowsIT {
@@ -50,6 +52,46 @@ class PostgresMisplacedRowsIT {
         stopped.startServer();
         cluster.awaitBody("/items/3", null);
         awaitMisplacement(cluster, "/items/1", REPORT_TIMEOUT);
+      }
+    }
+  }
+
+  @Test
+  void emptyTableOfSeveralShardsFailsTheCheckWithoutAPlacementRule() throws Exception {
+    try (var server = new PostgresServer()) {
+      List<TestDatabase> databases =
+          List.of(server.createDatabase("even"), server.createDatabase("odd"));
+      for (TestDatabase database : databases) {
+        database.execute(PostgresCluster.ITEM_SCHEMA);
+      }
+
+      StandbyFixtures.assertCheckFails(
+          PostgresCluster.writeConfig(
+              directory, databases, "postgres", "  tables: [{table: items, key: '/items/{id}'}]"),
+          "no_placement");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the key's shard cannot tell this from a database without the row")
+  void misplacedRowOfAStoppedOriginIsNotReportedAsAbsent() throws Exception {
+    try (var server = new PostgresServer()) {
+      TestDatabase even = server.createDatabase("even");
+      try (var cluster = startItemCluster(even, server.createDatabase("odd"))) {
+        cluster.nodes().getControl().killNode("origin-0");
+        even.execute("INSERT INTO items VALUES (1)");
+        Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
+
+        cluster.awaitBody("/items/3", null);
+        assertThat(
+                await()
+                    .atMost(PostgresCluster.TIMEOUT)
+                    .until(
+                        () -> cluster.readKey("/items/1"),
+                        response ->
+                            response.statusCode() != 503 || response.body().contains("misplaced"))
+                    .statusCode())
+            .isNotEqualTo(404);
       }
     }
   }

@@ -357,7 +357,7 @@ class PostgresRowsIT {
         .until(
             () ->
                 database.queryText(
-                        "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SET TRANSACTION SNAPSHOT%'")
+                        "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction' AND query = 'SELECT pg_current_snapshot()'")
                     != null);
     cluster.nodes().getControl().pauseNode("origin-0");
     try {

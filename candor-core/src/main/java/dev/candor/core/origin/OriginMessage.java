@@ -114,6 +114,30 @@ public sealed interface OriginMessage extends Message {
   }
 
   /**
+   * Tells another replica of the sender's shard which servers of its database the sender polls, and
+   * which standbys it ignores.
+   */
+  record HostsReport(List<String> hosts, List<String> ignoredStandbys) implements OriginMessage {
+    public HostsReport {
+      if (!hosts.stream().allMatch(host -> host.matches("[^/?@,]*"))) {
+        throw new IllegalArgumentException("one of the hosts " + hosts + " is no HOST:PORT");
+      }
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarLong(13);
+      writer.writeList(hosts, (host, output) -> output.writeString(host));
+      writer.writeList(ignoredStandbys, (name, output) -> output.writeString(name));
+    }
+
+    @Override
+    public boolean isIgnorable() {
+      return true;
+    }
+  }
+
+  /**
    * Asks for the result of a write with {@code key} that the receiver's shard took before it stored
    * the placement rules with {@code fingerprint}. Only a serving leader answers.
    */
@@ -198,7 +222,7 @@ public sealed interface OriginMessage extends Message {
   }
 
   static OriginMessage decode(WireReader reader) {
-    return switch (reader.readVarInt(12)) {
+    return switch (reader.readVarInt(13)) {
       case 0 -> new TickQuery(reader.readSignedVarLong());
       case 1 ->
           new TickReport(
@@ -236,6 +260,9 @@ public sealed interface OriginMessage extends Message {
               reader.readSignedVarLong(), Position.decode(reader), reader.readVarLong());
       case 12 ->
           new CollectionCheck(reader.readSignedVarLong(), reader.readLong(), reader.readBoolean());
+      case 13 ->
+          new HostsReport(
+              reader.readList(WireReader::readString), reader.readList(WireReader::readString));
       default -> new MappingReport(reader.readLong());
     };
   }

@@ -28,6 +28,7 @@ class OriginMessageTest {
             new OriginMessage.RepeatAnswer(
                 queryNanos, shard, OriginMessage.RepeatAnswer.Kind.WRITTEN, tick, tick),
             new OriginMessage.CollectionCheck(queryNanos, offsetNanos, true),
+            new OriginMessage.HostsReport(List.of("first", "[::1]:5433"), List.of("*")),
             new OriginMessage.SurveyQuery(shard, queryNanos),
             new OriginMessage.SurveyAnswer(queryNanos, new Position(new Lineage(1, 2, 3), 4), tick),
             new OriginMessage.StoredRules(queryNanos, List.of(tick, offsetNanos), true, false),

@@ -287,9 +287,12 @@ public final class OriginServer implements ManagedNode {
     resources.close();
   }
 
-  /** A loss that prevents an election is a rollback too, although no leader has found it. */
+  /** A loss that prevents an election is a rollback too, and so is one of the database. */
   private OriginStatus.State getReportedState(OriginStatus status) {
-    return store.findLoss() == null ? status.state() : OriginStatus.State.ROLLED_BACK;
+    PostgresSource source = localShard.getSource();
+    return store.findLoss() != null || (source != null && source.hasLoss())
+        ? OriginStatus.State.ROLLED_BACK
+        : status.state();
   }
 
   /** Makes a single copy's host a witness of its writes. A replica's log has its own record. */

@@ -17,6 +17,7 @@ import dev.candor.core.origin.StoredPlacement;
 import dev.candor.core.wire.Message;
 import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.Problem;
+import dev.candor.server.postgres.PostgresSource;
 import dev.candor.server.store.CommitLog;
 import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
@@ -116,6 +117,12 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
           term.restart(false);
         }
       }
+    } else if (message instanceof OriginMessage.HostsReport report) {
+      PostgresSource source = shard.getSource();
+      if (source != null
+          && context.topology().replicas().findShard(sender.address()) == shard.getShard()) {
+        source.recordHosts(sender.address(), report, nowNanos);
+      }
     } else if (!(message instanceof OriginMessage.PlacementCheck check)) {
       shard.onMessage(sender, message, nowNanos);
     } else if (term != null && check.fingerprint() == fingerprint) {
@@ -137,6 +144,10 @@ final class PlacementGate implements ShardStore.Listener, StateMachine {
   @Override
   public long poll(long nowNanos) {
     settings.mapping().sendReports(context.transport(), conflict != null, nowNanos);
+    PostgresSource source = shard.getSource();
+    if (source != null) {
+      source.sendHosts(context.transport(), context.topology().replicas(), nowNanos);
+    }
     if (term != null && nowNanos >= term.nextQueryNanos) {
       term.nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
       Message query = new OriginMessage.PlacementCheck(term.queryId, fingerprint, false);

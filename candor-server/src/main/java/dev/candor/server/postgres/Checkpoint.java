@@ -110,14 +110,20 @@ record Checkpoint(
               + "; this release reads up to "
               + FORMAT_VERSION);
     }
-    return new Checkpoint(
-        new Source(reader.readString(), reader.readVarLong(), reader.readVarLong()),
-        reader.readList(WireReader::readString),
-        reader.readBoolean() ? reader.readList(WireReader::readString) : null,
-        reader.readLong(),
-        readMap(reader, TableSignature::decode),
-        readMembers(reader),
-        readTransaction(reader));
+    var checkpoint =
+        new Checkpoint(
+            new Source(reader.readString(), reader.readVarLong(), reader.readVarLong()),
+            reader.readList(WireReader::readString),
+            reader.readBoolean() ? reader.readList(WireReader::readString) : null,
+            reader.readLong(),
+            readMap(reader, TableSignature::decode),
+            readMembers(reader),
+            readTransaction(reader));
+    // 0.10.0 ignores and omits this suffix.
+    return reader.getRemainingBytes() == 0
+        ? checkpoint
+        : checkpoint.withMembers(
+            checkpoint.members.withSlots(readMap(reader, WireReader::readBoolean)));
   }
 
   Checkpoint withState(
@@ -200,6 +206,10 @@ record Checkpoint(
           output.writeString(standby.endpoint());
         });
     writeTransaction(writer);
+    writeMap(
+        writer,
+        members.isExplainedBySlot(),
+        (isExplained, output) -> output.writeBoolean(isExplained));
     return writer.toByteArray();
   }
 

@@ -82,10 +82,10 @@ final class PlacementCheck {
       findings
           .getFirst()
           .add(
-              Finding.createWarning(
+              Finding.createError(
                   "no_placement",
                   table.table()
-                      + " has no rows to check and no placement rule, so each row must be on the shard of its key's hash",
+                      + " has no rows to check and no placement rule, so a row that is not on the shard of its key's hash would answer 404",
                   fix));
     }
   }

@@ -3,6 +3,10 @@ package dev.candor.server.postgres;
 import dev.candor.client.Version;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.node.Address;
+import dev.candor.core.node.Network;
+import dev.candor.core.node.ReplicaDirectory;
+import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.origin.StampAuthority;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.PostgresConfig;
@@ -43,6 +47,7 @@ public final class PostgresSource implements AutoCloseable {
   private final Database database;
   private final PrimaryWatcher primaries;
   private final PrivateTables privateTables;
+  private final HostAgreement hosts;
   private final LongSupplier clock;
 
   private final SourceStatus status;
@@ -58,6 +63,7 @@ public final class PostgresSource implements AutoCloseable {
 
     primaries = new PrimaryWatcher(database, config, node.origin().shard(), clock);
     privateTables = new PrivateTables(node);
+    hosts = new HostAgreement(config, node.origin().shard(), primaries::replaceConfig);
     status = new SourceStatus(database, clock, metrics);
     GaugeWithCallback.builder()
         .name("candor_postgres_fence_age_seconds")
@@ -132,9 +138,24 @@ public final class PostgresSource implements AutoCloseable {
   public Runnable prepareReload(NodeConfig reloaded) {
     PostgresConfig updated = config.withHostsOf(reloaded.postgres());
     return () -> {
-      primaries.replaceConfig(updated);
+      hosts.replaceOwnConfig(updated);
       privateTables.applySettings(reloaded);
     };
+  }
+
+  /** Tells the shard's other replicas this one's hosts, if that is due. */
+  public void sendHosts(Network network, ReplicaDirectory directory, long nowNanos) {
+    hosts.sendReports(
+        report ->
+            directory.listAddresses().get(node.origin().shard()).stream()
+                .filter(peer -> !peer.equals(node.getOwnReplica().getMeshAddress()))
+                .forEach(peer -> network.send(peer, report)),
+        nowNanos);
+  }
+
+  /** {@code sender} is a replica of this shard. */
+  public void recordHosts(Address sender, OriginMessage.HostsReport report, long nowNanos) {
+    hosts.recordReport(sender, report, nowNanos);
   }
 
   /** Throws a {@code ProblemException} if {@code key} belongs to a table. */
@@ -238,7 +259,11 @@ public final class PostgresSource implements AutoCloseable {
 
   /** Returns what an operator should know, or null. */
   public @Nullable String findProblem() {
-    return isLagging() ? describeUnavailability().detail() : status.findRecentError();
+    String problem = isLagging() ? describeUnavailability().detail() : status.findRecentError();
+    String difference = hosts.findProblem();
+    return problem == null
+        ? difference
+        : difference == null ? problem : problem + "; " + difference;
   }
 
   public Map<String, Object> getDetails() {

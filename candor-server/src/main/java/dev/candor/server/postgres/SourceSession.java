@@ -138,7 +138,8 @@ final class SourceSession {
                       primaries,
                       context.clock(),
                       ServerState.query(fenceConnection),
-                      start.members()),
+                      start.members(),
+                      reason == null ? startLsn : Long.MAX_VALUE),
                   new ReplicatedCommits(
                       () -> {
                         var _ = context.authority().requestVersion();

@@ -147,7 +147,8 @@ class CheckpointTest {
                 Map.of("7@1", new Members.ProvisionalCount("standby", 3)),
                 List.of(new Members.Client("standby", "10.0.0.2", "slot", "10.0.0.2:5432")),
                 List.of("first"),
-                Map.of("second", new Members.ListedStandby("standby", "10.0.0.2:5432"))),
+                Map.of("second", new Members.ListedStandby("standby", "10.0.0.2:5432")),
+                Map.of("slot", true, "unseen", false)),
             new WalMessage.Begin(1, 2, 3));
 
     assertThat(loadCheckpoint(checkpoint.encode())).isEqualTo(checkpoint);

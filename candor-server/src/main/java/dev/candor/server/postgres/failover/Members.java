@@ -12,6 +12,8 @@ import java.util.Map;
  * @param provisionalCountsById by {@link WalSender#connectionId}
  * @param primaryHosts the hosts that last answered as the followed primary or as an earlier one.
  *     They cannot be promoted, so they need not answer
+ * @param isExplainedBySlot true for each physical slot that a poll has seen active or that was
+ *     ignored, and false for each that was used only between two sessions
  */
 public record Members(
     String systemId,
@@ -19,7 +21,8 @@ public record Members(
     Map<String, ProvisionalCount> provisionalCountsById,
     List<Client> clients,
     List<String> primaryHosts,
-    Map<String, ListedStandby> standbysByHost) {
+    Map<String, ListedStandby> standbysByHost,
+    Map<String, Boolean> isExplainedBySlot) {
   public static final Members NONE =
       new Members("", List.of(), Map.of(), List.of(), List.of(), Map.of());
 
@@ -47,6 +50,34 @@ public record Members(
     }
   }
 
+  public Members(
+      String systemId,
+      List<String> standbyNames,
+      Map<String, ProvisionalCount> provisionalCountsById,
+      List<Client> clients,
+      List<String> primaryHosts,
+      Map<String, ListedStandby> standbysByHost) {
+    this(
+        systemId,
+        standbyNames,
+        provisionalCountsById,
+        clients,
+        primaryHosts,
+        standbysByHost,
+        Map.of());
+  }
+
+  public Members withSlots(Map<String, Boolean> newSlots) {
+    return new Members(
+        systemId,
+        standbyNames,
+        provisionalCountsById,
+        clients,
+        primaryHosts,
+        standbysByHost,
+        newSlots);
+  }
+
   /** Returns the members on a new timeline of the same system. */
   public Members withoutStandbyNames() {
     return new Members(systemId, List.of(), Map.of(), List.of(), primaryHosts, standbysByHost);
@@ -54,6 +85,12 @@ public record Members(
 
   public Members withSystemId(String newSystemId) {
     return new Members(
-        newSystemId, standbyNames, provisionalCountsById, clients, primaryHosts, standbysByHost);
+        newSystemId,
+        standbyNames,
+        provisionalCountsById,
+        clients,
+        primaryHosts,
+        standbysByHost,
+        isExplainedBySlot);
   }
 }

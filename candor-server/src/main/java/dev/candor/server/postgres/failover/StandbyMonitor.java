@@ -20,19 +20,29 @@ public final class StandbyMonitor {
   private final LongSupplier clock;
   private final ServerState primary;
   private final ConnectedStandbys connected;
+  private final PhysicalSlots slots;
   private final long startNanos;
   private volatile List<String> primaryHosts;
   private volatile @Nullable Finding privilegeError;
 
-  /** {@code stored} has the standbys of the timeline of {@code primary}. */
+  /**
+   * @param stored has the standbys of the timeline of {@code primary}
+   * @param polledLsn up to which an earlier session polled on that timeline, or else {@link
+   *     Long#MAX_VALUE}
+   */
   public StandbyMonitor(
-      PrimaryWatcher primaries, LongSupplier clock, ServerState primary, Members stored) {
+      PrimaryWatcher primaries,
+      LongSupplier clock,
+      ServerState primary,
+      Members stored,
+      long polledLsn) {
     this.primaries = primaries;
     this.clock = clock;
     this.primary = primary;
     startNanos = clock.getAsLong();
     primaryHosts = stored.primaryHosts();
     connected = new ConnectedStandbys(primary, stored);
+    slots = new PhysicalSlots(stored.isExplainedBySlot(), polledLsn);
   }
 
   /** Must run between the start of each fence and its commit. */
@@ -47,6 +57,7 @@ public final class StandbyMonitor {
             : Long.parseLong(connection.queryText("SELECT pg_current_wal_insert_lsn() - '0/0'"));
     privilegeError = HostCheck.findPrivilegeError(connection, senders, config);
     connected.recordPoll(listed, senders, config::isIgnored, primaryLsn, clock.getAsLong());
+    slots.pollSlots(connection, config::isIgnored, clock.getAsLong());
     primaryHosts = listed.listPrimaryHosts(primary, primaryHosts);
   }
 
@@ -61,7 +72,9 @@ public final class StandbyMonitor {
       return error.formatMessage();
     }
     List<String> names = connected.listUnlistedNames(listed);
-    return names.isEmpty() ? null : HostCheck.describeUnlisted(names.getFirst()).formatMessage();
+    return names.isEmpty()
+        ? slots.findProblem()
+        : HostCheck.describeUnlisted(names.getFirst()).formatMessage();
   }
 
   /** Returns whether the proof of a fence needs a later poll. */
@@ -70,6 +83,6 @@ public final class StandbyMonitor {
   }
 
   public Members getMembers() {
-    return connected.getMembers(primaryHosts);
+    return connected.getMembers(primaryHosts).withSlots(slots.getStates());
   }
 }

@@ -143,8 +143,13 @@ public final class Database {
         : url + (url.contains("?") ? "&" : "?") + "sslmode=verify-full";
   }
 
+  /** {@code hosts} is a comma-separated list. */
+  public static String replaceHosts(String url, String hosts) {
+    return url.replaceFirst("//[^/]+", Matcher.quoteReplacement("//" + hosts));
+  }
+
   private String formatUrl(String host) {
-    String hostUrl = url.replaceFirst("//[^/]+", Matcher.quoteReplacement("//" + host));
+    String hostUrl = replaceHosts(url, host);
     return hostUrl + (hostUrl.contains("?") ? "&" : "?") + "targetServerType=any";
   }
 
