@@ -1,0 +1,29 @@
+# An old disk served and took writes
+
+The project's own documents recorded this limit. A model that wrote none of the code showed it on real processes.
+
+**How it showed.** A single copy started on an earlier copy of its directory while its edge restarted: 143 of 143 reads were old, and a write was acknowledged. With a stopped shard that had stored the position, a write was acknowledged after 2.4 s.
+A former only voter acknowledged a write beside its paused later replicas.
+
+**Cause.** A single copy kept nothing in `replication.memory_dir`. `StartupWait` took a refused connection for an answer, and ended after 5 s of silence whatever the directory was. A damaged `seen-positions` or `announced-replicas` was ignored silently, and a failed save was logged only at debug level.
+
+**Fix.**
+
+| Evidence | Now |
+| --- | --- |
+| The host has not rebooted | A single copy records its position in tmpfs before each acknowledgement, and is its own witness |
+| The files are copies | `shard.properties` has the birth time of `lock`. If that differs, a cold start needs a [confirmation](restore-served-without-witnesses.md). A legitimate copy is not refused: it serves, with its versions, once its peers have answered |
+| Another shard refuses connections after a reboot | It gets the whole timeout, unless one of its replicas has answered |
+| A witness's file is damaged, or cannot be written | It is a `problem` in the status. With damaged positions, the origin answers no survey of a shard until it has seen that one serve |
+
+`candor cluster up` deletes the record if its directory comes from another path, since the record is then of the other directory's cluster.
+
+**What no fix reaches.** In one execution a region loses power while it is cut off. In the other, its shard went on, perhaps gained replicas, acknowledged a write, and then rebooted onto block-level snapshots while it was cut off.
+The disks, the empty memories and the missing messages are equal. The first must recover without an operator, so the second serves too, until a witness arrives. Refusing only writes would also stop the first.
+Birth times do not help there, because a snapshot has them too.
+
+**Test.** `UnwitnessedDirectoryTest`: `hostMemoryRevealsAnOldDiskOfASingleCopy`, `copiedFilesWaitForTheOtherShardOnlyUntilTheyHaveServed` and three of the files. `OriginNodeTest`: `rebootWaitsForAShardThatStillRefusesConnections`, and `powerLossInACutOffRegionNeedsNoOperator` for the other side.
+The remainder is expected to fail in `onlyOriginRefusesAnOldDiskAfterAReboot` and `FormerOnlyVoterTest.formerSingleCopyThatNoLaterReplicaReachesTakesNoWrite`.
+Tests whose `cp` stood for a snapshot now link the lock file, so that they still test a start without this evidence.
+
+**Cost.** Four stores to memory for each commit with writes. After a reboot or `store init`, a shard starts in 5 s and not 1 s while another is stopped. Copied files wait for the other shards once.
