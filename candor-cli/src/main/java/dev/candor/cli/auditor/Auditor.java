@@ -1,9 +1,5 @@
 package dev.candor.cli.auditor;
 
-import dev.candor.checker.CheckReport;
-import dev.candor.checker.Event;
-import dev.candor.checker.HistoryChecker;
-import dev.candor.checker.Preload;
 import dev.candor.checker.Write;
 import dev.candor.cli.auditor.EdgeList.Group;
 import dev.candor.client.Version;
@@ -27,8 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a round at each group of edges in turn. A round reads two keys, replaces them with a cause
- * and its effect, and follows those at each edge. Its events and the keys' previous writes are a
- * complete history of those keys, which the {@link HistoryChecker} judges (journal/auditor.md).
+ * and its effect, and follows those at each edge.
  */
 final class Auditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Auditor.class);
@@ -43,7 +38,7 @@ final class Auditor {
   private final int sampleSize;
   private final AuditLog log;
   private final AuditMetrics metrics;
-  private final WriteMemory memory = new WriteMemory();
+  private final RoundChecker checker;
 
   Auditor(
       CanaryClient client,
@@ -58,22 +53,30 @@ final class Auditor {
     this.sampleSize = sampleSize;
     this.log = log;
     this.metrics = metrics;
+    checker = new RoundChecker(canaries.prefix());
   }
 
   /** Runs at least one round, and without a {@code duration} never returns. */
   void runRounds(@Nullable Duration duration) throws IOException, InterruptedException {
     long startNanos = client.readNanos();
     // A restarted auditor must not favor the first groups.
-    int groupIndex = ThreadLocalRandom.current().nextInt(edges.listGroups(sampleSize).size());
+    List<Group> firstGroups = edges.listGroups(sampleSize);
+    int nextIndex =
+        firstGroups.get(ThreadLocalRandom.current().nextInt(firstGroups.size())).index();
     LOGGER.info("Auditing {} shards with keys below {}", canaries.shardCount(), canaries.prefix());
-    for (long cycle = 0; ; groupIndex++) {
+    for (long cycle = 0; ; ) {
       long nextNanos = client.readNanos() + ROUND_INTERVAL_NANOS;
       List<Group> groups = edges.listGroups(sampleSize);
-      if (groupIndex >= groups.size()) {
-        groupIndex = 0;
-        cycle++;
-      }
-      runRound(groups.get(groupIndex), cycle);
+      // A position in the list would skip or repeat a group whenever an earlier one is empty.
+      int lowestIndex = nextIndex;
+      Group group =
+          groups.stream()
+              .filter(candidate -> candidate.index() >= lowestIndex)
+              .findFirst()
+              .orElse(groups.getFirst());
+      cycle += group.index() < lowestIndex ? 1 : 0;
+      nextIndex = group.index() + 1;
+      runRound(group, cycle);
       if (duration != null
           && Math.max(nextNanos, client.readNanos()) - startNanos >= duration.toNanos()) {
         return;
@@ -93,22 +96,16 @@ final class Auditor {
     List<Write> writes = new ArrayList<>();
     long timeMillis = visitEdges(visits, keys, nextKeys, writes);
 
-    List<Event> history = new ArrayList<>(List.of(new Preload(canaries.prefix(), List.of())));
-    history.addAll(memory.listWrites(Stream.concat(keys.stream(), nextKeys.stream()).toList()));
-    CheckReport earlier = checkHistory(history);
-    history.addAll(writes);
-    visits.forEach(visit -> history.addAll(visit.reads));
-    writes.forEach(memory::addWrite);
-    CheckReport report = checkHistory(history);
-    RoundRecord round =
-        RoundRecord.create(
-            timeMillis,
-            group,
-            visits,
+    RoundChecker.Result result =
+        checker.checkRound(
+            Stream.concat(keys.stream(), nextKeys.stream()).toList(),
             writes,
-            RoundRecord.Verdict.create(
-                report, earlier, report.isValid() ? null : log.saveHistory(timeMillis, history)));
-    report.violations().stream()
+            visits.stream().flatMap(visit -> visit.reads.stream()).toList());
+    RoundRecord.Verdict verdict =
+        result.toVerdict(
+            result.report().isValid() ? null : log.saveHistory(timeMillis, result.history()));
+    RoundRecord round = RoundRecord.create(timeMillis, group, visits, writes, verdict);
+    verdict.violations().stream()
         .limit(1)
         .forEach(
             first ->
@@ -163,11 +160,5 @@ final class Auditor {
         .map(write -> write.items().getFirst().version())
         .filter(Objects::nonNull)
         .toList();
-  }
-
-  private static CheckReport checkHistory(List<Event> history) {
-    HistoryChecker checker = new HistoryChecker();
-    history.forEach(checker);
-    return checker.check();
   }
 }

@@ -5,17 +5,27 @@ import dev.candor.client.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
-/** The edges to audit, in groups that stay the same while edges come and go. */
+/**
+ * The edges to audit. Each keeps its first group, because it has cached only that group's keys, and
+ * an edge without a lease shows only by a cached key.
+ */
 final class EdgeList {
   /** An edge, by the name that reports give it. */
   record Edge(String name, URI url) {}
 
-  /** The edges of one round. {@code index} is below {@code groupCount}. */
+  /** An edge that is unlisted for this many rounds, about a day, loses its group. */
+  private static final long RETENTION_ROUND_COUNT = 43_200;
+
+  private record Assignment(int groupIndex, long lastRound) {}
+
+  /** The edges of one round. {@code groupCount} is that of the first listing. */
   record Group(int index, int groupCount, int listedEdgeCount, List<Edge> edges) {}
 
   /** Reads the current edges. */
@@ -24,7 +34,10 @@ final class EdgeList {
   }
 
   private final Source source;
+  private final Map<String, Assignment> assignmentsByName = new HashMap<>();
   private List<Edge> edges;
+  private int firstGroupCount;
+  private long roundCount;
   private String lastFailure = "";
 
   EdgeList(Source source) throws IOException {
@@ -43,14 +56,43 @@ final class EdgeList {
         LoggerFactory.getLogger(EdgeList.class).warn("Keeping the previous edges: {}", lastFailure);
       }
     }
-    int groupCount = Math.ceilDiv(edges.size(), sampleSize);
-    return edges.stream()
-        .collect(
-            Collectors.groupingBy(
-                edge -> Keys.getShard(edge.name, groupCount), TreeMap::new, Collectors.toList()))
-        .entrySet()
-        .stream()
-        .map(group -> new Group(group.getKey(), groupCount, edges.size(), group.getValue()))
+    if (++roundCount == 1) {
+      // A hash gives the same groups to a restarted auditor.
+      firstGroupCount = Math.ceilDiv(edges.size(), sampleSize);
+      edges.forEach(edge -> assignGroup(edge, Keys.getShard(edge.name, firstGroupCount)));
+    }
+    Map<Integer, List<Edge>> edgesByGroup = groupEdges(sampleSize);
+    assignmentsByName.values().removeIf(old -> roundCount - old.lastRound > RETENTION_ROUND_COUNT);
+    return edgesByGroup.entrySet().stream()
+        .map(group -> new Group(group.getKey(), firstGroupCount, edges.size(), group.getValue()))
         .toList();
+  }
+
+  /** New edges join the first groups that have fewer than {@code sampleSize}. */
+  private Map<Integer, List<Edge>> groupEdges(int sampleSize) {
+    Map<Integer, List<Edge>> edgesByGroup = new TreeMap<>();
+    List<Edge> newEdges = new ArrayList<>();
+    for (Edge edge : edges) {
+      Assignment assignment = assignmentsByName.get(edge.name);
+      if (assignment == null) {
+        newEdges.add(edge);
+      } else {
+        assignGroup(edge, assignment.groupIndex);
+        edgesByGroup.computeIfAbsent(assignment.groupIndex, _ -> new ArrayList<>()).add(edge);
+      }
+    }
+    int groupIndex = 0;
+    for (Edge edge : newEdges) {
+      while (edgesByGroup.getOrDefault(groupIndex, List.of()).size() >= sampleSize) {
+        groupIndex++;
+      }
+      assignGroup(edge, groupIndex);
+      edgesByGroup.computeIfAbsent(groupIndex, _ -> new ArrayList<>()).add(edge);
+    }
+    return edgesByGroup;
+  }
+
+  private void assignGroup(Edge edge, int groupIndex) {
+    assignmentsByName.put(edge.name, new Assignment(groupIndex, roundCount));
   }
 }

@@ -157,7 +157,8 @@ final class ReportReader {
         Instant.ofEpochMilli(toMillis).toString(),
         checkedEdgeCount == 0 ? 0 : Math.floor(1e5 * (1 - gapShare)) / 1e3,
         gaps,
-        new AuditReport.Edges(listedEdgeCount, checkedEdgeCount, List.copyOf(failedEdges)),
+        new AuditReport.Edges(
+            listedEdgeCount, Math.min(listedEdgeCount, checkedEdgeCount), List.copyOf(failedEdges)),
         counts,
         slowestEdge == null
             ? null

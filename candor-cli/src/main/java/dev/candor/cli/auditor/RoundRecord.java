@@ -1,7 +1,6 @@
 package dev.candor.cli.auditor;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.candor.checker.CheckReport;
 import dev.candor.checker.CheckReport.Tally;
 import dev.candor.checker.Promise;
 import dev.candor.checker.Read;
@@ -9,7 +8,6 @@ import dev.candor.checker.Violation;
 import dev.candor.checker.Write;
 import dev.candor.cli.auditor.EdgeList.Group;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The result of one round, and a line of the {@link AuditLog}.
  *
  * @param timeMillis the Unix time at which its writes had ended
+ * @param groupCount the number of groups at the start of the run, which identifies its grouping
  * @param checkedEdgeCount the edges that served or refused a read over 1 s after a write
  * @param failedEdges those that gave any read no such answer
  * @param windowsMillis the stale window of each edge that served the written key, rounded up
@@ -80,19 +79,6 @@ record RoundRecord(
     Verdict {
       Objects.requireNonNull(promises, "promises is missing");
       Objects.requireNonNull(violations, "violations is missing");
-    }
-
-    /** Subtracts the cases of {@code earlier}, the writes that previous rounds have counted. */
-    static Verdict create(CheckReport report, CheckReport earlier, @Nullable String historyFile) {
-      Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
-      for (Promise promise : PROMISES) {
-        tallies.put(
-            promise,
-            new Tally(
-                report.getCheckedCount(promise) - earlier.getCheckedCount(promise),
-                report.getViolationCount(promise) - earlier.getViolationCount(promise)));
-      }
-      return new Verdict(tallies, report.violations(), historyFile);
     }
   }
 

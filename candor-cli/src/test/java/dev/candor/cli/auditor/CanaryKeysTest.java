@@ -9,7 +9,9 @@ import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import java.io.IOException;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -59,6 +61,33 @@ class CanaryKeysTest {
     assertThat(groups).allSatisfy(group -> assertThat(group.edges()).hasSizeLessThan(96));
     assertThat(groups.stream().flatMap(group -> group.edges().stream()).distinct().count())
         .isEqualTo(edges.size());
+  }
+
+  @Test
+  void edgesKeepTheirGroupsWhileOthersComeAndGo() throws IOException {
+    int[] edgeCount = {64};
+    var list =
+        new EdgeList(
+            () ->
+                IntStream.range(0, edgeCount[0])
+                    .mapToObj(index -> new EdgeList.Edge("edge-" + index, URI.create("http://a")))
+                    .toList());
+    Map<String, Integer> groupsByName = new HashMap<>();
+
+    for (int count : List.of(64, 65, 200, 3, 201)) {
+      edgeCount[0] = count;
+      List<EdgeList.Group> groups = list.listGroups(8);
+
+      assertThat(groups.stream().flatMap(group -> group.edges().stream())).hasSize(count);
+      assertThat(groups).hasSizeLessThan(28);
+      for (EdgeList.Group group : groups) {
+        assertThat(group.edges())
+            .hasSizeLessThan(24)
+            .allMatch(
+                edge ->
+                    groupsByName.computeIfAbsent(edge.name(), _ -> group.index()) == group.index());
+      }
+    }
   }
 
   @Test

@@ -1,0 +1,15 @@
+# The auditor missed a stale edge when the fleet's size changed
+
+**Found by** a model that tested the operator's tools and wrote none of them.
+
+**How it showed.** An edge served only cached answers for 30 s while a ninth edge was listed. The report said 9 of 9 checked, and no violation.
+
+**Cause.** An edge's group was its hash modulo the number of groups. A new number moved nearly every edge to keys that it had not cached, which it rightly refused. The rotation also went by position in the list of non-empty groups, so it could skip or repeat one.
+
+**Fix.** An edge keeps its first group, also while it is unlisted for up to a day. New edges fill the groups that have room, and then new ones. The rotation goes by the groups' indexes.
+
+**Test.** `CanaryKeysTest.edgesKeepTheirGroupsWhileOthersComeAndGo`.
+
+**Cost.** One map entry for each edge. After a fleet shrinks, its groups are smaller instead of fewer.
+
+**Not covered.** A restarted auditor groups the edges anew, so it can miss one that was already stale.
