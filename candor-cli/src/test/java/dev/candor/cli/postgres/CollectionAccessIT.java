@@ -99,6 +99,14 @@ class CollectionAccessIT {
 
         // A reload replaces an origin's routes, but not its tables.
         ClusterManifest.Node origin = nodes.getOrigin(0);
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .untilAsserted(
+                () -> {
+                  assertRefused(edge.get("/people/1"));
+                  assertThat(nodes.getAdmin(origin, "/cluster").body())
+                      .contains("reads refused in other", "row_withheld", "\"failing\"");
+                });
         Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + origin.pid()));
         await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 7 routes"));
         assertRefused(nodes.get(origin, "/books/A"));

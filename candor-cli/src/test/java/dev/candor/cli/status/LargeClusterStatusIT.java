@@ -153,6 +153,7 @@ class LargeClusterStatusIT {
                   null,
                   null,
                   origin,
+                  null,
                   List.of(),
                   0,
                   0,

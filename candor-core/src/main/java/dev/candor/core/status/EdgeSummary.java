@@ -1,12 +1,16 @@
 package dev.candor.core.status;
 
+import dev.candor.core.wire.MalformedMessageException;
+import dev.candor.core.wire.TaggedField;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -19,19 +23,24 @@ import java.util.stream.Stream;
  * @param countsByAgeBucket a histogram of the started edges' lease ages, in buckets of 1/16 octave
  * @param slowestEdges the worst first
  * @param variants the most frequent configurations first
+ * @param reads those of each edge's {@link ReadWindow}
  */
 public record EdgeSummary(
     Counts counts,
     SortedMap<Integer, Integer> lapsedCountsByShard,
     SortedMap<Integer, Integer> countsByAgeBucket,
     List<EdgeSample> slowestEdges,
-    List<Variant> variants) {
+    List<Variant> variants,
+    ReadCounts reads) {
   public static final int MAX_EDGE_COUNT = 8;
   public static final EdgeSummary EMPTY = merge(List.of());
 
   private static final int MAX_VARIANT_COUNT = 8;
   private static final int MAX_NAME_COUNT = 3;
   private static final int BUCKETS_PER_OCTAVE = 16;
+
+  /** The ignorable field that has {@link #reads}. */
+  private static final int READS_TAG = 1;
 
   /** Bounds a decoded count, so that no sum overflows. */
   private static final int MAX_COUNT = 1 << 20;
@@ -64,7 +73,16 @@ public record EdgeSummary(
     }
   }
 
+  public EdgeSummary {
+    // The JSON of 0.10.0 has none.
+    reads = Objects.requireNonNullElse(reads, ReadCounts.NONE);
+  }
+
   public static EdgeSummary create(EdgeSample edge, Configuration configuration) {
+    return create(edge, configuration, ReadCounts.NONE);
+  }
+
+  public static EdgeSummary create(EdgeSample edge, Configuration configuration, ReadCounts reads) {
     boolean isStarting = edge.phase() == EdgeSample.Phase.STARTING;
     SortedMap<Integer, Integer> lapsedCounts = new TreeMap<>();
     SortedMap<Integer, Integer> ageCounts = new TreeMap<>();
@@ -79,7 +97,8 @@ public record EdgeSummary(
         lapsedCounts,
         ageCounts,
         List.of(edge),
-        List.of(new Variant(configuration, 1, List.of(edge.name()))));
+        List.of(new Variant(configuration, 1, List.of(edge.name()))),
+        reads);
   }
 
   public static EdgeSummary merge(List<EdgeSummary> parts) {
@@ -105,7 +124,8 @@ public record EdgeSummary(
         variants.values().stream()
             .sorted(Comparator.comparingInt(variant -> -variant.edgeCount))
             .limit(MAX_VARIANT_COUNT)
-            .toList());
+            .toList(),
+        parts.stream().map(EdgeSummary::reads).reduce(ReadCounts.NONE, ReadCounts::add));
   }
 
   /** Returns the median lease age within 2.2%, at least 1 ms; NaN without a started edge. */
@@ -129,7 +149,22 @@ public record EdgeSummary(
         reader.readList(
             in ->
                 new Variant(
-                    Configuration.decode(in), readCount(in), in.readList(WireReader::readString))));
+                    Configuration.decode(in), readCount(in), in.readList(WireReader::readString))),
+        decodeReads(reader));
+  }
+
+  /** Reads the tagged fields that end the message, all of which are ignorable. */
+  private static ReadCounts decodeReads(WireReader reader) {
+    ReadCounts reads = ReadCounts.NONE;
+    while (reader.getRemainingBytes() > 0) {
+      TaggedField field = TaggedField.decode(reader);
+      if (field.tag() == READS_TAG) {
+        reads = ReadCounts.decode(new WireReader(field.value().array()));
+      } else if (!field.isIgnorable()) {
+        throw new MalformedMessageException("a summary has the unknown field " + field.tag());
+      }
+    }
+    return reads;
   }
 
   void encode(WireWriter writer) {
@@ -147,6 +182,11 @@ public record EdgeSummary(
           out.writeVarLong(variant.edgeCount);
           out.writeList(variant.names, (name, _) -> out.writeString(name));
         });
+    if (!reads.equals(ReadCounts.NONE)) {
+      WireWriter field = new WireWriter();
+      reads.encode(field);
+      new TaggedField(READS_TAG, ByteBuffer.wrap(field.toByteArray())).encode(writer);
+    }
   }
 
   private static int readCount(WireReader reader) {

@@ -56,6 +56,7 @@ public final class SummaryTree {
   private final CausalState state;
   private final long startNanos;
   private final Map<Address, Received> summaries = new ConcurrentHashMap<>();
+  private final ReadWindow reads = new ReadWindow();
   private volatile @Nullable Supplier<Configuration> configuration;
   private volatile List<Address> gateways = List.of();
   private volatile boolean isDraining;
@@ -80,6 +81,11 @@ public final class SummaryTree {
   /** Starts to send summaries. {@code newConfiguration} must be thread-safe and quick. */
   public void startReporting(Supplier<Configuration> newConfiguration) {
     configuration = newConfiguration;
+  }
+
+  /** Sets the thread-safe source of this edge's reads since its start. */
+  public void setReadCountSource(Supplier<ReadCounts> source) {
+    reads.setSource(source);
   }
 
   public void markDraining() {
@@ -107,6 +113,7 @@ public final class SummaryTree {
     }
     gateways = newGateways;
     EdgeSample sample = createSample(nowNanos);
+    reads.advance(sample, nowNanos);
     if (!hasChanged
         && nowNanos - sentNanos < INTERVAL_NANOS
         && (parent == null || receivers.contains(parent))
@@ -118,7 +125,8 @@ public final class SummaryTree {
     sentSample = sample;
     summaries.values().removeIf(received -> nowNanos - received.receivedNanos > EXPIRY_NANOS);
     sendSummary(
-        mergeSummaries(EdgeSummary.create(sample, current.get()), false, nowNanos),
+        mergeSummaries(
+            EdgeSummary.create(sample, current.get(), reads.countReads(sample)), false, nowNanos),
         parent != null
             ? List.of(parent)
             : newGateways.stream().filter(gateway -> !gateway.equals(self.address())).toList());
@@ -132,7 +140,7 @@ public final class SummaryTree {
       return null;
     }
     EdgeSample sample = createSample(nowNanos);
-    EdgeSummary own = EdgeSummary.create(sample, current.get());
+    EdgeSummary own = EdgeSummary.create(sample, current.get(), reads.countReads(sample));
     return new Report(sample, gateways, mergeSummaries(own, isGateway(), nowNanos), missingCount);
   }
 

@@ -6,6 +6,8 @@ import dev.candor.core.WireCopies;
 import dev.candor.core.node.Address;
 import dev.candor.core.wire.Message;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -17,12 +19,17 @@ class StatusMessageTest {
     Address address = new Address("edge", 1);
     var edge =
         new EdgeSample("a", address, EdgeSample.Phase.RUNNING, 3, List.of(2, 70), requestId, 5);
-    EdgeSummary summary = EdgeSummary.create(edge, new Configuration("1.0.0", -1, 2, 3));
+    EdgeSummary summary =
+        EdgeSummary.create(
+            edge,
+            new Configuration("1.0.0", -1, 2, 3),
+            new ReadCounts(requestId / 2, new TreeMap<>(Map.of("timeout", 3L)), List.of("a")));
     for (Message message :
         List.of(
             new StatusMessage.Request(requestId, true),
             new StatusMessage.Departure(),
             new StatusMessage.Summary(EdgeSummary.merge(List.of(summary, summary))),
+            new StatusMessage.Summary(EdgeSummary.EMPTY),
             new StatusMessage.RegionSize(1_337),
             new StatusMessage.Relayed(
                 address, new Address("b", 2), new StatusMessage.Response(requestId, json)),

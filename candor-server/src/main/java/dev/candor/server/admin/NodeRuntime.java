@@ -2,6 +2,7 @@ package dev.candor.server.admin;
 
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Role;
+import dev.candor.core.status.Configuration;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.config.Units;
@@ -232,11 +233,12 @@ public final class NodeRuntime implements AutoCloseable {
   private NodeReport createReport(long nowNanos) {
     MeshStatus status = node.getStatus(nowNanos);
     String reloadProblem = context.reloadProblem().get();
+    Map<String, Object> details = new LinkedHashMap<>(status.details());
     if (reloadProblem != null) {
-      Map<String, Object> details = new LinkedHashMap<>(status.details());
       details.merge("problem", reloadProblem, (own, added) -> own + "; " + added);
-      status = new MeshStatus(status.members(), status.remotePeers(), status.shards(), details);
     }
+    details.put("routes_hash", Configuration.formatHash(context.access().getHashes().routesHash()));
+    status = new MeshStatus(status.members(), status.remotePeers(), status.shards(), details);
     return NodeReport.create(context.self(), !draining && node.isReady(nowNanos), draining, status);
   }
 

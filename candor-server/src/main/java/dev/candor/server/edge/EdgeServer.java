@@ -115,6 +115,7 @@ public final class EdgeServer implements ManagedNode {
     prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
     EdgeMetrics.registerSettings(context.metrics(), config.region(), this::getConfiguration);
+    edgeStream.getSummaries().setReadCountSource(keyHandler.getMetrics()::countReads);
     edgeStream.getSummaries().startReporting(this::getConfiguration);
     statusSource =
         new EdgeStatusSource(

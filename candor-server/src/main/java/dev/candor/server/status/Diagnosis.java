@@ -4,6 +4,8 @@ import static dev.candor.server.status.Phrases.formatCount;
 import static dev.candor.server.status.Phrases.formatList;
 
 import dev.candor.core.status.EdgeSample;
+import dev.candor.core.status.ReadCounts;
+import dev.candor.core.status.ReadWindow;
 import dev.candor.server.status.ClusterReport.Edge;
 import dev.candor.server.status.ClusterReport.Origin;
 import dev.candor.server.status.ClusterReport.Region;
@@ -83,7 +85,12 @@ final class Diagnosis {
         "",
         listRegions(region -> examined.contains(region) && region.edges().isEmpty()));
     addHeadline(
-        "reads refused in", "", listRegions(region -> !listLapsedShards(region, shards).isEmpty()));
+        "reads refused in",
+        "",
+        listRegions(
+            region ->
+                !listLapsedShards(region, shards).isEmpty()
+                    || getTotals(region).judgeReads() == Health.FAILING));
     shards.forEach(this::examineShard);
     origins.stream().filter(Diagnosis::needsAttention).forEach(this::examineOrigin);
     examined.forEach(region -> examineRegion(region, shards));
@@ -222,6 +229,9 @@ final class Diagnosis {
                               && !Collections.disjoint(edge.lapsedShards(), lapsedShards))),
           List.of());
     }
+    if (totals.judgeReads() != Health.HEALTHY) {
+      addFinding(totals.judgeReads(), formatRefusals(region, totals.summary.reads()), List.of());
+    }
     if (region.silentCount() > 0) {
       addFinding(
           Health.DEGRADED,
@@ -317,6 +327,19 @@ final class Diagnosis {
     return edge == null || edge.leaseAgeMillis() == null
         ? ""
         : "; its oldest lease was renewed %.0f s ago".formatted(edge.leaseAgeMillis() / 1e3);
+  }
+
+  private static String formatRefusals(Region region, ReadCounts reads) {
+    return "%s: %d of %d reads were refused in the last %d s (%s), as at %s"
+        .formatted(
+            region.name(),
+            reads.countRefused(),
+            reads.countRefused() + reads.servedCount(),
+            ReadWindow.WINDOW_SECONDS,
+            reads.refusedCountsByCause().entrySet().stream()
+                .map(entry -> entry.getValue() + " " + entry.getKey())
+                .collect(Collectors.joining(", ")),
+            String.join(", ", reads.refusingNames()));
   }
 
   private static String formatEdges(Region region, int edgeCount, Predicate<Edge> condition) {

@@ -47,6 +47,7 @@ final class Differences {
                 .filter(answer -> answer.tree() == null)
                 .map(answer -> new Group(answer.release(), 1, List.of(answer.name())))));
     result.compareHashes("routes", variants, Configuration::routesHash);
+    result.compareOrigins(answers);
     Map<Boolean, List<Variant>> byFailure =
         variants.stream()
             .collect(
@@ -67,6 +68,20 @@ final class Differences {
             regions.stream().map(region -> region.name),
             answers.stream().map(NodeSummary::region)));
     return result.differences;
+  }
+
+  /** A change of a collection stays pending while a shard's replicas have other routes. */
+  private void compareOrigins(List<NodeSummary> answers) {
+    Map<String, List<Group>> groupsByRelease = new TreeMap<>();
+    for (NodeSummary answer : answers) {
+      String hash = answer.routesHash();
+      if (hash != null) {
+        groupsByRelease
+            .computeIfAbsent(answer.release(), _ -> new ArrayList<>())
+            .add(new Group(hash, 1, List.of(answer.name())));
+      }
+    }
+    groupsByRelease.values().forEach(groups -> compareGroups("routes", "origin", groups.stream()));
   }
 
   private void reportUnapplied(List<Variant> variants) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's answer to a status request. Either {@code edge} or {@code origin} is set.
  *
+ * @param routesHash null at an edge, whose {@code tree} has it, and at an origin of 0.10.0
  * @param contacts at an origin, some edges of each region that it has heard from. At an edge, its
  *     region's gateways, the members that seem to be down, and those of its {@link RegionMemory}
  * @param crashCount the crashed members, of which {@code contacts} may have only some
@@ -23,6 +24,7 @@ public record NodeSummary(
     ClusterReport.@Nullable Edge edge,
     SummaryTree.@Nullable Report tree,
     ClusterReport.@Nullable Origin origin,
+    @Nullable String routesHash,
     List<Contact> contacts,
     int memberCount,
     int suspectedCount,
@@ -46,6 +48,7 @@ public record NodeSummary(
         Release.NAME,
         ClusterReport.Edge.create(tree.edge(), shardCount),
         tree,
+        null,
         null,
         contacts,
         counts.memberCount,
@@ -77,6 +80,7 @@ public record NodeSummary(
         null,
         null,
         origin,
+        (String) report.details().get("routes_hash"),
         contacts,
         0,
         0,

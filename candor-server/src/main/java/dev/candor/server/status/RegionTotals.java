@@ -18,6 +18,9 @@ import java.util.function.ToIntFunction;
 
 /** What the answers of one round say about the edges of one region. */
 final class RegionTotals {
+  /** A smaller share of refused reads only degrades a region, as one withheld row can. */
+  private static final int FAILING_PERCENT = 1;
+
   final String name;
   final EdgeSummary summary;
 
@@ -71,6 +74,17 @@ final class RegionTotals {
 
   int countRefusing() {
     return countEdges(summary.counts().refusingCount(), Edge::isRefusing);
+  }
+
+  /** Returns the verdict on the reads that edges with all leases have refused recently. */
+  Health judgeReads() {
+    long refusedCount = summary.reads().countRefused();
+    if (refusedCount == 0) {
+      return Health.HEALTHY;
+    }
+    return 100 * refusedCount >= FAILING_PERCENT * (refusedCount + summary.reads().servedCount())
+        ? Health.FAILING
+        : Health.DEGRADED;
   }
 
   int countLagging() {

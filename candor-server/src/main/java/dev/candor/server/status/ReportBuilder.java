@@ -114,6 +114,8 @@ public final class ReportBuilder {
                       region.countLapsed(shard)
                           < Math.max(region.edges.size(), region.countReporting()));
       state = servesAny ? "partly refusing" : "refusing reads";
+    } else if (region.judgeReads() == Health.FAILING) {
+      state = region.summary.reads().servedCount() > 0 ? "partly refusing" : "refusing reads";
     } else if (isIsolated) {
       state = "cut off";
     } else {
@@ -141,6 +143,9 @@ public final class ReportBuilder {
   private Optional<String> describeDegradation(RegionTotals region) {
     if (region.silentCount > 0) {
       return Optional.of("edges down");
+    }
+    if (region.judgeReads() == Health.DEGRADED) {
+      return Optional.of("some reads refused");
     }
     if (region.countLagging() > 0) {
       return Optional.of("high lease age");

@@ -10,15 +10,18 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.status.Configuration;
 import dev.candor.core.status.EdgeSample;
 import dev.candor.core.status.EdgeSummary;
+import dev.candor.core.status.ReadCounts;
 import dev.candor.core.status.StatusMessage;
 import dev.candor.core.status.SummaryTree;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -54,6 +57,7 @@ class StatusRoundTest {
       new RegionMemory(network, new Topology(List.of(List.of(ORIGIN)), List.of(), _ -> 0), "eu");
   private final Map<Address, Long> agesMicros = new HashMap<>();
   private final Map<Address, Configuration> configurations = new HashMap<>();
+  private final Map<Address, ReadCounts> readCounts = new HashMap<>();
   private List<Contact> heardOrigins = List.of();
   private List<Contact> otherDepartures = List.of();
   private int missingCount;
@@ -97,6 +101,24 @@ class StatusRoundTest {
 
     assertThat(report.summary()).isEqualTo("Healthy");
     assertThat(report.regions()).extracting(ClusterReport.Region::name).containsExactly("eu", "us");
+  }
+
+  @Test
+  void refusedReadsAreNotHealthyAlthoughEveryLeaseIsLive() {
+    Address refusing = new Address("eu", 500);
+    readCounts.put(
+        refusing, new ReadCounts(0, new TreeMap<>(Map.of("row_withheld", 40L)), List.of("eu-500")));
+    ClusterReport report = runRound(_ -> true);
+
+    assertThat(report.summary()).isEqualTo("Failing: reads refused in eu");
+    assertThat(report.regions().getFirst().health()).isEqualTo(Health.FAILING);
+    assertThat(report.findings())
+        .extracting(Finding::text)
+        .containsExactly(
+            "eu: 40 of 40 reads were refused in the last 5 s (40 row_withheld), as at eu-500");
+
+    readCounts.put(new Address("eu", 501), new ReadCounts(4_000, new TreeMap<>(), List.of()));
+    assertThat(runRound(_ -> true).summary()).isEqualTo("Degraded: some reads refused in eu");
   }
 
   @Test
@@ -301,6 +323,22 @@ class StatusRoundTest {
   }
 
   @Test
+  void originsWithOtherRoutesDiffer() {
+    List<NodeSummary> answers = new ArrayList<>();
+    for (String hash : List.of("0a", "0a", "0b")) {
+      details = Map.of("routes_hash", hash);
+      answers.add(createSummary(ORIGIN));
+    }
+
+    assertThat(Differences.findDifferences(List.of(), answers.subList(0, 2))).isEmpty();
+    assertThat(Differences.findDifferences(List.of(), answers))
+        .extracting(Differences.Difference::text)
+        .singleElement()
+        .asString()
+        .startsWith("The routes differ: 0b at 1 origin");
+  }
+
+  @Test
   void leaderThatRefusesWritesIsAFailure() {
     details = Map.of("problem", "the disk is full", "refuses_writes", true);
     assertThat(runRound(_ -> true).summary())
@@ -392,7 +430,9 @@ class StatusRoundTest {
                     .map(
                         edge ->
                             EdgeSummary.create(
-                                createSample(edge), configurations.getOrDefault(edge, USUAL)))
+                                createSample(edge),
+                                configurations.getOrDefault(edge, USUAL),
+                                readCounts.getOrDefault(edge, ReadCounts.NONE)))
                     .toList());
     return NodeSummary.createForEdge(
         address.host(),

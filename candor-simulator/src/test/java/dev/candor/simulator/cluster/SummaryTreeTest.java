@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.status.Configuration;
 import dev.candor.core.status.EdgeSummary;
+import dev.candor.core.status.ReadCounts;
 import dev.candor.core.status.StatusMessage;
 import dev.candor.core.status.SummaryTree;
 import dev.candor.core.wire.Lane;
@@ -14,7 +15,9 @@ import dev.candor.simulator.engine.LinkFault;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Reads the gateways' summaries of a region of 96 edges on 8 hosts. */
@@ -74,6 +77,26 @@ class SummaryTreeTest {
                 new EdgeSummary.Variant(other, 1, List.of(edges.getLast().getHost().getName())));
       }
     }
+  }
+
+  @Test
+  void gatewaysCountRefusedReadsForAFewSeconds() {
+    startEdges(edges);
+    SimulatedEdge refusing = findDeepestEdge();
+    var totals = new ReadCounts(7, new TreeMap<>(Map.of("timeout", 3L)), List.of());
+    refusing.getNode().getSummaries().setReadCountSource(() -> totals);
+
+    region.scheduler.runFor(4 * SECOND);
+    assertThat(listGatewayReports())
+        .extracting(report -> report.summary().reads())
+        .containsOnly(
+            new ReadCounts(
+                7, totals.refusedCountsByCause(), List.of(refusing.getHost().getName())));
+
+    region.scheduler.runFor(7 * SECOND);
+    assertThat(listGatewayReports())
+        .extracting(report -> report.summary().reads())
+        .containsOnly(ReadCounts.NONE);
   }
 
   @Test

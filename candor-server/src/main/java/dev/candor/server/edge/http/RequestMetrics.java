@@ -1,15 +1,19 @@
 package dev.candor.server.edge.http;
 
 import dev.candor.core.read.ReadResult;
+import dev.candor.core.status.ReadCounts;
 import dev.candor.server.metrics.Meters;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Counts an edge's reads by result. Every series exists from the start. */
 public final class RequestMetrics {
@@ -36,6 +40,23 @@ public final class RequestMetrics {
   public void recordRefused(ReadResult.Cause cause) {
     refused.inc();
     Objects.requireNonNull(refusedByCause.get(cause)).inc();
+  }
+
+  /** Omits the refusals that a client's own {@code Candor-After} causes. Thread-safe. */
+  public ReadCounts countReads() {
+    SortedMap<String, Long> refusedCounts = new TreeMap<>();
+    refusedByCause.forEach(
+        (cause, counter) -> {
+          if (cause != ReadResult.Cause.UNKNOWN_VERSION
+              && cause != ReadResult.Cause.LOST_VERSION
+              && counter.getLongValue() > 0) {
+            refusedCounts.put(cause.name().toLowerCase(Locale.ROOT), counter.getLongValue());
+          }
+        });
+    return new ReadCounts(
+        servedBySource.values().stream().mapToLong(CounterDataPoint::getLongValue).sum(),
+        refusedCounts,
+        List.of());
   }
 
   private static <E extends Enum<E>> Map<E, CounterDataPoint> createSeries(
