@@ -8,8 +8,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A burst may queue up to {@link #MAX_COUNT}. Once the thread has been busy for {@link
  * #ONSET_WINDOW_COUNT} windows, and its rate in them would not drain the queue within a lease, the
- * limit falls to what it starts in {@link #TARGET_NANOS}. That ends with the first window that
- * refuses nothing. The time that a task waits for the network is no input.
+ * limit falls to what it starts in {@link #TARGET_NANOS}. That ends once the queue is empty,
+ * whatever was refused. The time that a task waits for the network is no input.
  */
 final class BacklogLimit {
   static final int MAX_COUNT = 16_384;
@@ -22,7 +22,7 @@ final class BacklogLimit {
 
   private final int minCount;
   private volatile int limit = MAX_COUNT;
-  private volatile boolean hasRefused;
+
   private long windowStartNanos = Stamps.NONE;
   private int startedCount;
   private int busyWindowCount;
@@ -34,17 +34,21 @@ final class BacklogLimit {
 
   /** Returns whether a task may join {@code queuedCount} others. Thread-safe. */
   boolean tryAdmit(int queuedCount) {
-    boolean isAdmitted = queuedCount < limit;
-    if (!isAdmitted && !hasRefused) {
-      hasRefused = true;
-    }
-    return isAdmitted;
+    return queuedCount < limit;
+  }
+
+  /** Returns whether at least {@code minCount} tasks have been queued for a whole window. */
+  boolean isBacklogged() {
+    return busyWindowCount > 0;
   }
 
   /** Records a step of the control thread that has started {@code taskCount} tasks. */
   void recordStep(int taskCount, int queuedCount, long nowNanos) {
     boolean isLimiting = limit < MAX_COUNT;
-    if (!isLimiting && queuedCount < minCount) {
+    if (isLimiting ? queuedCount == 0 : queuedCount < minCount) {
+      if (isLimiting) {
+        limit = MAX_COUNT;
+      }
       busyWindowCount = 0;
       startWindow(nowNanos);
       return;
@@ -56,13 +60,12 @@ final class BacklogLimit {
     double rate = (double) startedCount / Math.min(nowNanos - windowStartNanos, 2 * WINDOW_NANOS);
     busyWindowCount = Math.min(busyWindowCount + 1, ONSET_WINDOW_COUNT);
     tasksPerNano += (rate - tasksPerNano) / busyWindowCount;
-    boolean isOverloaded =
-        hasRefused || (!isLimiting && queuedCount > tasksPerNano * Stamps.LEASE_NANOS);
+    boolean isOverloaded = isLimiting || queuedCount > tasksPerNano * Stamps.LEASE_NANOS;
     limit =
         isOverloaded && busyWindowCount == ONSET_WINDOW_COUNT
             ? Math.clamp(Math.round(tasksPerNano * TARGET_NANOS), minCount, MAX_COUNT - 1)
             : MAX_COUNT;
-    hasRefused = false;
+
     startWindow(nowNanos);
   }
 

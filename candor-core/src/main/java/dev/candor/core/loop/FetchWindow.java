@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * answers are timely, however long the path is.
  *
  * <p>If answers arrive, and yet the limit does not grow and a long queue does not shrink, its reads
- * are refused after {@link #SHEDDING_WAIT_NANOS}. A holder that answers nothing causes no such
- * refusal.
+ * are refused after {@link #SHEDDING_WAIT_NANOS}, for as long as most answers are late. A refusal
+ * never prolongs that, and a holder that answers nothing causes no such refusal.
  */
 final class FetchWindow {
   static final int MIN_LIMIT = 32;
@@ -28,7 +28,7 @@ final class FetchWindow {
   /** A read that has waited longer has no time for a second attempt. */
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
-  /** Shedding ends after this long without a refusal. */
+  /** Shedding ends after this long without a period in which most answers were late. */
   private static final long SHEDDING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -39,6 +39,9 @@ final class FetchWindow {
   private double timelyCount;
   private long periodStartNanos = Stamps.NONE;
   private long timelyNanos;
+
+  /** The late answers of this period, less the timely ones. */
+  private int lateSurplusCount;
 
   /** The recent maximum duration of the fetches that started behind few others. */
   private long pathNanos;
@@ -71,11 +74,9 @@ final class FetchWindow {
 
   /** Removes the first read if it must be refused. */
   @Nullable LoopRead pollShed(long nowNanos) {
-    if (!isShedding(nowNanos) || getWaitNanos(nowNanos) < SHEDDING_WAIT_NANOS) {
-      return null;
-    }
-    shedNanos = nowNanos;
-    return queue.remove();
+    return isShedding(nowNanos) && getWaitNanos(nowNanos) >= SHEDDING_WAIT_NANOS
+        ? queue.remove()
+        : null;
   }
 
   /**
@@ -106,12 +107,16 @@ final class FetchWindow {
       periodPathNanos = Math.max(periodPathNanos, durationNanos);
       pathNanos = Math.max(pathNanos, durationNanos);
     }
-    timelyNanos += Math.min(durationNanos, computeTargetNanos(leaseAgeNanos));
+    long targetNanos = computeTargetNanos(leaseAgeNanos);
+    timelyNanos += Math.min(durationNanos, targetNanos);
+    lateSurplusCount += durationNanos > targetNanos ? 1 : -1;
     if (nowNanos - periodStartNanos < PERIOD_NANOS) {
       return;
     }
     timelyCount += ((double) timelyNanos / (nowNanos - periodStartNanos) - timelyCount) / 2;
     timelyNanos = 0;
+    shedNanos = lateSurplusCount > 0 && isShedding(nowNanos) ? nowNanos : shedNanos;
+    lateSurplusCount = 0;
     pathNanos = periodPathNanos == 0 ? pathNanos : (pathNanos + periodPathNanos) / 2;
     periodPathNanos = 0;
     periodStartNanos = nowNanos;

@@ -47,6 +47,19 @@ class BacklogLimitTest {
     assertThat(refusedCount).isZero();
   }
 
+  @Test
+  void burstsThatTheThreadDrainsDoNotSustainTheLimit() {
+    runSteps(300, 3 * TASKS_PER_STEP);
+
+    for (int burst = 0; burst < 20; burst++) {
+      refusedCount = 0;
+      runSteps(1, 400);
+      runSteps(9, 0);
+    }
+
+    assertThat(refusedCount).isZero();
+  }
+
   private void runSteps(int stepCount, int arrivalsPerStep) {
     for (int step = 0; step < stepCount; step++) {
       for (int index = 0; index < arrivalsPerStep; index++) {
