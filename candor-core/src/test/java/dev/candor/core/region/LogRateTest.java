@@ -15,6 +15,7 @@ class LogRateTest {
   private final RegionFixture region = new RegionFixture(1);
   private final RegionFixture.Edge owner = region.getOwner();
   private int initialBytesPerSecond;
+  private int keyCount;
 
   @BeforeEach
   void activateLog() {
@@ -26,6 +27,7 @@ class LogRateTest {
   void longStepsOfTheOwnerKeepTheRate() {
     for (int step = 0; step < STEP_COUNT; step++) {
       region.isDelayed = RegionFixture.matchLink(owner.peer(), ORIGIN);
+      readNewKeys(150);
       region.runMillis(10);
       region.pauseEdge(owner);
       region.isDelayed = _ -> false;
@@ -44,10 +46,18 @@ class LogRateTest {
           envelope ->
               envelope.message() instanceof Report report
                   && nowNanos - report.sentNanos() < 140_000_000;
+      readNewKeys(10);
       region.runMillis(10);
     }
 
     assertThat(getGrantedBytesPerSecond()).isLessThan(initialBytesPerSecond / 4);
+  }
+
+  /** Keeps the log busy. An idle one ignores its round trip. */
+  private void readNewKeys(int count) {
+    for (int index = 0; index < count; index++) {
+      region.startRead(owner, "/key/" + keyCount++);
+    }
   }
 
   private int getGrantedBytesPerSecond() {

@@ -9,6 +9,10 @@ import java.util.concurrent.TimeUnit;
  * Chooses the rate that a receiver grants to its log. It backs off to below the delivered rate when
  * a queue stands on the path or the loss is heavy, and ignores light random loss. Delay in the
  * receiver is no reason: a request costs it more than the pushes that it replaces.
+ *
+ * <p>A decrease is an experiment. If it does not shorten the round trip, the path has become longer
+ * and the former rate returns. So does the rate that a passing fault has pushed far below what the
+ * path carried before. A nearly idle log cannot cause congestion, and learns nothing from it.
  */
 public final class RateController {
   static final int INITIAL_BYTES_PER_SECOND = 8 << 20;
@@ -25,7 +29,22 @@ public final class RateController {
   /** The increase grows with each interval without congestion, to a doubling after this many. */
   private static final int DOUBLING_INTERVAL_COUNT = 32;
 
+  /** A queue would drain within this many intervals at a rate below the delivered one. */
+  private static final int DRAIN_INTERVAL_COUNT = 2;
+
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+
+  /** The granted and the delivered rate of the last interval without congestion. */
+  private double clearBytesPerSecond = INITIAL_BYTES_PER_SECOND;
+
+  private double clearDeliveredBytesPerSecond;
+
+  /** The round trip at the last decrease, if that limited the log; otherwise -1. */
+  private long limitedRoundTripNanos = -1;
+
+  /** The intervals since that decrease, all with about the same round trip. */
+  private int unchangedIntervalCount;
+
   private long clearIntervalCount = DOUBLING_INTERVAL_COUNT;
   private long baseNanos = Long.MAX_VALUE;
   private long previousBaseNanos = Long.MAX_VALUE;
@@ -82,10 +101,16 @@ public final class RateController {
         intervalMaxLocalNanos <= MAX_QUEUEING_NANOS
             && expectedCount - receivedCount
                 > Math.max(MIN_HEAVY_LOSS_COUNT, HEAVY_LOSS_RATIO * (double) expectedCount);
-    adjustRate(
-        intervalMinNanos - pathNanos > MAX_QUEUEING_NANOS,
-        hasHeavyLoss,
-        1e9 * (double) receivedBytes / (double) elapsedNanos);
+    double deliveredBytesPerSecond = 1e9 * (double) receivedBytes / (double) elapsedNanos;
+    double sentBytesPerSecond =
+        deliveredBytesPerSecond * Math.max(1, (double) expectedCount / Math.max(1, receivedCount));
+    if (!hasHeavyLoss && intervalMinNanos - pathNanos <= MAX_QUEUEING_NANOS) {
+      increaseRate(deliveredBytesPerSecond);
+    } else if (!hasHeavyLoss && isRoundTripUnchanged()) {
+      awaitDrain();
+    } else if (2 * sentBytesPerSecond > minBytesPerSecond) {
+      decreaseRate(hasHeavyLoss, deliveredBytesPerSecond, minBytesPerSecond);
+    }
     bytesPerSecond = Math.clamp(bytesPerSecond, minBytesPerSecond, MAX_BYTES_PER_SECOND);
     intervalStartNanos = nowNanos;
     intervalMinNanos = Long.MAX_VALUE;
@@ -96,18 +121,51 @@ public final class RateController {
     receivedBytes = 0;
   }
 
-  private void adjustRate(boolean hasQueue, boolean hasHeavyLoss, double deliveredBytesPerSecond) {
-    boolean isCongested = hasQueue || hasHeavyLoss;
-    clearIntervalCount = isCongested ? 0 : clearIntervalCount + 1;
-    if (isCongested) {
-      // A log that sends little did not cause the delay, and its rate says nothing of the capacity.
-      bytesPerSecond =
-          Math.clamp(
-              DECREASE_FACTOR * deliveredBytesPerSecond,
-              hasHeavyLoss ? 0 : bytesPerSecond / 2,
-              bytesPerSecond);
-    } else if (bytesPerSecond < Math.max(INITIAL_BYTES_PER_SECOND, 2 * deliveredBytesPerSecond)) {
-      bytesPerSecond *= 1 + Math.min(1, (double) clearIntervalCount / DOUBLING_INTERVAL_COUNT);
+  private void increaseRate(double deliveredBytesPerSecond) {
+    if (bytesPerSecond < DECREASE_FACTOR * DECREASE_FACTOR * clearDeliveredBytesPerSecond) {
+      // If the path has become narrower, the next decrease ends near this interval's rate.
+      bytesPerSecond = Math.max(bytesPerSecond, clearBytesPerSecond);
+    }
+    clearIntervalCount++;
+    limitedRoundTripNanos = -1;
+    clearBytesPerSecond = bytesPerSecond;
+    clearDeliveredBytesPerSecond = deliveredBytesPerSecond;
+    if (bytesPerSecond < Math.max(INITIAL_BYTES_PER_SECOND, 2 * deliveredBytesPerSecond)) {
+      // A rate that the log does not use probes nothing, and returns to the initial one quickly.
+      boolean isUnused =
+          clearIntervalCount > DRAIN_INTERVAL_COUNT && bytesPerSecond > 2 * deliveredBytesPerSecond;
+      bytesPerSecond *=
+          isUnused ? 2 : 1 + Math.min(1, (double) clearIntervalCount / DOUBLING_INTERVAL_COUNT);
+    }
+  }
+
+  private void decreaseRate(
+      boolean hasHeavyLoss, double deliveredBytesPerSecond, int minBytesPerSecond) {
+    // A log that sends far below its rate may not have caused the delay, so that at most halves it.
+    bytesPerSecond =
+        Math.clamp(
+            DECREASE_FACTOR * deliveredBytesPerSecond,
+            hasHeavyLoss ? 0 : bytesPerSecond / 2,
+            bytesPerSecond);
+    boolean isLimiting =
+        bytesPerSecond <= Math.max(DECREASE_FACTOR * deliveredBytesPerSecond, minBytesPerSecond);
+    limitedRoundTripNanos = isLimiting ? intervalMinNanos : -1;
+    unchangedIntervalCount = 0;
+    clearIntervalCount = 0;
+  }
+
+  private boolean isRoundTripUnchanged() {
+    return limitedRoundTripNanos >= 0
+        && Math.abs(intervalMinNanos - limitedRoundTripNanos) < MAX_QUEUEING_NANOS / 2;
+  }
+
+  /** Holds the rate, and takes a round trip that outlasts the drain for that of a new path. */
+  private void awaitDrain() {
+    if (++unchangedIntervalCount == DRAIN_INTERVAL_COUNT) {
+      baseNanos = intervalMinNanos;
+      previousBaseNanos = intervalMinNanos;
+      bytesPerSecond = Math.max(bytesPerSecond, clearBytesPerSecond);
+      limitedRoundTripNanos = -1;
     }
   }
 }

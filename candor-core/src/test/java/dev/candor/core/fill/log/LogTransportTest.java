@@ -45,6 +45,8 @@ class LogTransportTest {
   private long nowNanos;
   private long echoNanos;
   private long localDelayNanos;
+  private long addedDelayNanos;
+  private int lowestBytesPerSecond = Integer.MAX_VALUE;
   private long linkFreeNanos;
   private long sentBytes;
 
@@ -105,6 +107,55 @@ class LogTransportTest {
     lossRatio = 0.5;
     runSeconds(3, true);
     assertThat(rate.getBytesPerSecond()).isEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {70, 400})
+  void longerPathGetsItsRateBackAfterOneLimitingDecrease(long addedMillis) {
+    runSeconds(2, true);
+    addedDelayNanos = addedMillis * MILLISECOND;
+
+    runSeconds(3, true);
+
+    assertThat(lowestBytesPerSecond).isGreaterThan(700_000);
+    assertThat(rate.getBytesPerSecond()).isEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void idleLogKeepsItsRateOnALongerPath() {
+    runSeconds(2, false);
+    addedDelayNanos = 70 * MILLISECOND;
+
+    runSeconds(10, false);
+
+    assertThat(lowestBytesPerSecond).isEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void rateReturnsRightAfterABurstOfLoss() {
+    runSeconds(2, true);
+    lossRatio = 0.5;
+    runSeconds(2, true);
+    lossRatio = 0;
+
+    runSeconds(1, true);
+
+    assertThat(lowestBytesPerSecond).isLessThan(200_000);
+    assertThat(rate.getBytesPerSecond())
+        .isGreaterThanOrEqualTo(RateController.INITIAL_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void rateFollowsALinkThatBecomesNarrow() {
+    runSeconds(2, true);
+    bitsPerSecond = NARROW_BITS_PER_SECOND;
+    runSeconds(8, true);
+    sentBytes = 0;
+
+    runSeconds(20, true);
+
+    assertThat(sentBytes * 8 / 20)
+        .isBetween(NARROW_BITS_PER_SECOND * 2 / 3, NARROW_BITS_PER_SECOND);
   }
 
   @Test
@@ -253,6 +304,7 @@ class LogTransportTest {
   }
 
   private void sendReport() {
+    lowestBytesPerSecond = Math.min(lowestBytesPerSecond, rate.getBytesPerSecond());
     long reportNanos = nowNanos;
     var receipt =
         new Report.Receipt(
@@ -264,7 +316,7 @@ class LogTransportTest {
             0);
     upstream.add(
         new Delivery(
-            nowNanos + DELAY_NANOS,
+            nowNanos + DELAY_NANOS + addedDelayNanos,
             () -> {
               sender.onReceipt(receipt);
               long grantNanos = nowNanos;
