@@ -4,6 +4,7 @@ import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.KeySet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,14 @@ final class ReceiptLog {
         }
       }
       return idCount < 0 && chunk.getLargeKeySet(offset).contains(keyId);
+    }
+
+    KeySet getKeySet() {
+      int idCount = chunk.words[offset + ID_COUNT];
+      int start = offset + HEADER_LENGTH;
+      return idCount < 0
+          ? chunk.getLargeKeySet(offset)
+          : KeySet.of(Arrays.copyOfRange(chunk.words, start, start + idCount));
     }
   }
 

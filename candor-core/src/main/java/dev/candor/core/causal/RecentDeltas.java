@@ -23,9 +23,29 @@ final class RecentDeltas {
     /** A fill from an origin can be delayed for much longer than one from inside the region. */
     private final ReceiptLog extended = new ReceiptLog(1L << 62, TimeUnit.SECONDS.toNanos(5));
 
-    private ReceiptLog.@Nullable Receipt findReceipt(long address) {
+    /** The receipts that lookups have searched. */
+    long searchedCount;
+
+    ReceiptLog.@Nullable Receipt findReceipt(long address) {
       ReceiptLog.Receipt receipt = standard.findReceipt(address);
       return receipt != null ? receipt : extended.findReceipt(address);
+    }
+
+    /**
+     * Searches back from the receipt of {@code lastTick} at {@code lastAddress}. Returns false only
+     * if none of those after {@code tick} names {@code keyId}.
+     */
+    boolean mayContain(long lastAddress, long lastTick, int keyId, long tick) {
+      for (long address = lastAddress, receiptTick = lastTick; receiptTick > tick; ) {
+        searchedCount++;
+        ReceiptLog.Receipt receipt = findReceipt(address);
+        if (receipt == null || receipt.contains(keyId)) {
+          return true;
+        }
+        address = receipt.getPreviousAddress();
+        receiptTick = receipt.getPreviousTick();
+      }
+      return false;
     }
   }
 
@@ -50,7 +70,8 @@ final class RecentDeltas {
   /** Saves the steady stream a load of {@link #outOfOrder}. */
   private boolean hasOutOfOrder;
 
-  private boolean isRetentionExtended;
+  /** Null unless the retention is extended. */
+  private @Nullable ReceiptGroups groups;
 
   /** The address and the tick of the last receipt. */
   private long lastAddress = ReceiptLog.NO_ADDRESS;
@@ -68,6 +89,7 @@ final class RecentDeltas {
   void reset(long tick) {
     lastAddress = ReceiptLog.NO_ADDRESS;
     lastTick = 0;
+    groups = groups == null ? null : new ReceiptGroups(logs, lastAddress, lastTick);
     outOfOrder.clear();
     hasOutOfOrder = false;
     forgottenThrough = tick;
@@ -79,7 +101,7 @@ final class RecentDeltas {
   }
 
   void extendRetention() {
-    isRetentionExtended = true;
+    groups = groups == null ? new ReceiptGroups(logs, lastAddress, lastTick) : groups;
   }
 
   /**
@@ -93,10 +115,13 @@ final class RecentDeltas {
       int idCount,
       long stampNanos,
       long nowNanos) {
-    ReceiptLog log = isRetentionExtended ? logs.extended : logs.standard;
+    if (groups != null) {
+      groups.addReceipt(lastAddress, lastTick, largeRow == null ? idCount : largeRow.getIdCount());
+    }
+    ReceiptLog log = groups != null ? logs.extended : logs.standard;
     // A receipt retains its row's frame, and the extended log has only a few of its shards.
     DeltaRow retainedRow =
-        largeRow != null && isRetentionExtended
+        largeRow != null && groups != null
             ? FrameBuilder.packRows(List.of(largeRow)).getFirst().getRow(0)
             : largeRow;
     lastAddress =
@@ -142,15 +167,11 @@ final class RecentDeltas {
   }
 
   private boolean mayHaveChangedInOrder(int keyId, long tick) {
-    for (long address = lastAddress, receiptTick = lastTick; receiptTick > tick; ) {
-      ReceiptLog.Receipt receipt = logs.findReceipt(address);
-      if (receipt == null || receipt.contains(keyId)) {
-        return true;
-      }
-      address = receipt.getPreviousAddress();
-      receiptTick = receipt.getPreviousTick();
+    if (groups == null || tick >= groups.getLastTick()) {
+      return logs.mayContain(lastAddress, lastTick, keyId, tick);
     }
-    return false;
+    return groups.mayContain(keyId, tick)
+        || logs.mayContain(lastAddress, lastTick, keyId, groups.getLastTick() - 1);
   }
 
   /** Returns the latest stamp that accompanied {@code tick} or an earlier one. */

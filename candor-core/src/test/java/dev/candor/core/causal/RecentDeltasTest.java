@@ -60,6 +60,34 @@ class RecentDeltasTest {
         shards.get(1), receipts.get(1), Math.min(standardStartNanos, extendedStartNanos), random);
   }
 
+  /** The lookups merge groups of receipts, which then expire. */
+  @Property(seed = "1", tries = 20)
+  void noChangeIsMissedWhileLookupsAndDeltasAlternate(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
+    long[] changeTicks = new long[ID_COUNT];
+    long tick = 1;
+    for (int step = 0; step < 2_000; step++) {
+      if (random.nextInt(50) == 0) {
+        deltas.extendRetention();
+      }
+      tick += random.nextInt(3);
+      int[] keyIds = KeySet.of(random.ints(random.nextInt(20), 0, ID_COUNT).toArray()).toArray();
+      deltas.addInOrder(tick, null, keyIds, keyIds.length, 0, 10 * MILLISECOND * step);
+      for (int keyId : keyIds) {
+        changeTicks[keyId] = tick;
+      }
+      for (int lookup = 0; lookup < 20; lookup++) {
+        int keyId = random.nextInt(ID_COUNT);
+        long sinceTick = random.nextLong(Math.max(0, tick - 1_200), tick + 1);
+        boolean hasChanged = changeTicks[keyId] > sinceTick;
+        if (hasChanged || tick - sinceTick < 50) {
+          assertThat(deltas.mayHaveChanged(keyId, sinceTick)).isEqualTo(hasChanged);
+        }
+      }
+    }
+  }
+
   @Test
   void anyKeyMayHaveChangedBeforeTheJoin() {
     RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
@@ -113,6 +141,27 @@ class RecentDeltasTest {
     assertThat(changedCount).isEqualTo(lookupCount / 20);
     // Parsing allocates over 500 B. A lookup allocates only a view and an iterator.
     assertThat(allocatedBytes / lookupCount).isLessThan(150);
+  }
+
+  /** A follower looks up each version of a copy, during a bulk write of 400 keys in each tick. */
+  @ParameterizedTest
+  @CsvSource({"true, 100", "true, 550", "false, 550"})
+  void lookupOfAnOldVersionSearchesFewReceipts(boolean hasChanged, int tick) {
+    RecentDeltas.Logs logs = new RecentDeltas.Logs();
+    RecentDeltas deltas = new RecentDeltas(logs);
+    deltas.extendRetention();
+    for (int rowTick = 1; rowTick <= 1_000; rowTick++) {
+      DeltaRow row = createRow(rowTick, 10_000 * rowTick, 400);
+      deltas.addInOrder(rowTick, row, new int[0], 0, 0, 10 * MILLISECOND * rowTick);
+    }
+    int keyId = 10_000 * (hasChanged ? tick + 1 : tick);
+    int lookupCount = 10_000;
+
+    for (int index = 0; index < lookupCount; index++) {
+      assertThat(deltas.mayHaveChanged(keyId, tick)).isEqualTo(hasChanged);
+    }
+
+    assertThat(logs.searchedCount / lookupCount).isLessThan(40);
   }
 
   @Test
