@@ -190,7 +190,7 @@ public final class PushCost {
           owner.address(),
           new Grant(
               0, 8, owner.bootId(), nowNanos, report.sentNanos(), log.getState(), ownership,
-              List.of(), Report.NO_CURSOR, false, false, 0));
+              List.of(), Report.NO_CURSOR, false, false, 0, 0));
     }
   }
 }

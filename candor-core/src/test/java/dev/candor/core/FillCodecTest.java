@@ -110,7 +110,8 @@ class FillCodecTest {
               4,
               random.nextBoolean(),
               random.nextBoolean(),
-              random.nextInt(900_000_000));
+              random.nextInt(900_000_000),
+              random.nextInt(2));
       case REQUEST -> request;
       case SEGMENT -> new LogMessage.Segment(shard, 1, 2, 3, body);
       case DETOUR -> new LogMessage.Detour(peer, List.of(peer.address()), request);
@@ -138,7 +139,13 @@ class FillCodecTest {
               bits);
       case COPY_ACK ->
           new Copy.Ack(
-              shard, random.nextLong(), 1, random.nextBoolean(), 3, List.of(random.nextInt()));
+              shard,
+              random.nextLong(),
+              1,
+              random.nextBoolean(),
+              3,
+              List.of(random.nextInt()),
+              random.nextInt(101));
     };
   }
 

@@ -282,6 +282,7 @@ public final class EdgeNode implements StateMachine {
     reads.advanceReads(nowNanos);
     state.publishApplied();
     deadlineNanos = Math.min(deadlineNanos, pages.poll(nowNanos));
+    fills.setOverloaded(loops.isOverloaded());
     deadlineNanos = Math.min(deadlineNanos, fills.poll(nowNanos));
     return Math.min(deadlineNanos, reads.getDeadlineNanos(nowNanos));
   }

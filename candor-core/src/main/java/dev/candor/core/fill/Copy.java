@@ -2,6 +2,7 @@ package dev.candor.core.fill;
 
 import dev.candor.core.causal.Position;
 import dev.candor.core.wire.Lane;
+import dev.candor.core.wire.TaggedField;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.BitSet;
@@ -57,6 +58,7 @@ public record Copy(
    *
    * @param readCount the reads that the follower has had since its last acknowledgement
    * @param interest the hash codes of keys among them
+   * @param stallPercent the share of the time in which the follower has lately been unable to work
    */
   public record Ack(
       int shard,
@@ -64,8 +66,11 @@ public record Copy(
       long nextSequence,
       boolean isLeaving,
       long readCount,
-      List<Integer> interest)
+      List<Integer> interest,
+      int stallPercent)
       implements RegionMessage {
+    private static final int STALL_TAG = 1;
+
     static Ack decode(int shard, WireReader reader) {
       return new Ack(
           shard,
@@ -73,7 +78,8 @@ public record Copy(
           reader.readVarLong(),
           reader.readBoolean(),
           reader.readVarLong(),
-          reader.readList(WireReader::readInt));
+          reader.readList(WireReader::readInt),
+          TaggedField.readByteField(STALL_TAG, reader));
     }
 
     @Override
@@ -93,6 +99,7 @@ public record Copy(
       writer.writeBoolean(isLeaving);
       writer.writeVarLong(readCount);
       writer.writeList(interest, (hashCode, out) -> out.writeInt(hashCode));
+      TaggedField.writeByteField(STALL_TAG, stallPercent, writer);
     }
   }
 

@@ -2,9 +2,11 @@ package dev.candor.core.fill;
 
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Peer;
+import dev.candor.core.wire.TaggedField;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The leader's view of a slot, for an edge that reports on it.
@@ -20,6 +22,8 @@ import java.util.List;
  * @param isOverloaded whether a new request would be answered too late for its read
  * @param ownerRoundTripNanos the owner's round trip to the leader, which includes its backlog. It
  *     is at most a lease, and equals that if the owner's report is overdue.
+ * @param silentOwnerMask a bit for each of {@code formerOwners} whose report is overdue by {@link
+ *     #PAUSE_TIMEOUT_NANOS}
  */
 public record Grant(
     int shard,
@@ -33,8 +37,17 @@ public record Grant(
     long suffixEnd,
     boolean isContested,
     boolean isOverloaded,
-    long ownerRoundTripNanos)
+    long ownerRoundTripNanos,
+    int silentOwnerMask)
     implements LogMessage {
+  /**
+   * An edge whose kernel still acknowledges has not crashed, so it gets as much time as the promise
+   * to serve again after 10 s allows (journal/one-refetch.md).
+   */
+  public static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  private static final int SILENT_OWNERS_TAG = 1;
+
   /** A miss takes a round trip to the owner and one to the leader, so each gets half a lease. */
   public static final long TIMELY_ROUND_TRIP_NANOS = Stamps.LEASE_NANOS / 2;
 
@@ -60,7 +73,14 @@ public record Grant(
         reader.readSignedVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
-        Math.min(reader.readVarLong(), Stamps.LEASE_NANOS));
+        Math.min(reader.readVarLong(), Stamps.LEASE_NANOS),
+        TaggedField.readByteField(SILENT_OWNERS_TAG, reader));
+  }
+
+  /** Returns whether the leader has not heard {@code formerOwner} for the pause timeout. */
+  public boolean isSilent(Peer formerOwner) {
+    int index = formerOwners.indexOf(formerOwner);
+    return index >= 0 && (silentOwnerMask >>> index & 1) != 0;
   }
 
   @Override
@@ -83,5 +103,6 @@ public record Grant(
     writer.writeBoolean(isContested);
     writer.writeBoolean(isOverloaded);
     writer.writeVarLong(ownerRoundTripNanos);
+    TaggedField.writeByteField(SILENT_OWNERS_TAG, silentOwnerMask, writer);
   }
 }

@@ -89,6 +89,11 @@ public final class ReadLoops {
     return hasTasks;
   }
 
+  /** Returns whether the control thread has a standing queue of the loops' tasks. */
+  public boolean isOverloaded() {
+    return backlogLimit.isBacklogged();
+  }
+
   /** Returns the number of reads in progress on all loops. Thread-safe. */
   public int countWaitingReads() {
     return loops.stream().mapToInt(ReadLoop::getWaitingCount).sum();

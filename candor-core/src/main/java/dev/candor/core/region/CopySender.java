@@ -83,6 +83,7 @@ final class CopySender {
   private boolean hasBacklog;
   private boolean isClosed;
   private boolean isCopyRejected;
+  private int receiverStallPercent;
   private long nextStepNanos = Stamps.NONE;
   private long scanResumeNanos = Stamps.NONE;
 
@@ -125,6 +126,10 @@ final class CopySender {
     return count;
   }
 
+  int getReceiverStallPercent() {
+    return receiverStallPercent;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -156,6 +161,7 @@ final class CopySender {
     if (ack.session() != session) {
       return;
     }
+    receiverStallPercent = ack.stallPercent();
     // The receiver has forgotten this session.
     isClosed |= ack.nextSequence() == 0 && nextSequence > unacknowledged.size();
     isCopyRejected =

@@ -50,6 +50,7 @@ public final class EdgeFills implements StateMachine {
   private long nextRoutesNanos = Stamps.NONE;
   private boolean hasPeer;
   private boolean hasTimer;
+  private boolean isOverloaded;
   private boolean hadDoubt;
   private long absenceMask;
   private boolean isLeaving;
@@ -86,6 +87,7 @@ public final class EdgeFills implements StateMachine {
             new Assignment(
                 environment.self, environment.members, shardCount, environment.gatewaySelector),
             peers,
+            new StallMeter(),
             new AnswerOutbox(environment.network, cache.getHeapSize()));
     pageOwners = new PageOwners(environment, peers);
     slots = new Slot[shardCount];
@@ -204,6 +206,11 @@ public final class EdgeFills implements StateMachine {
     }
   }
 
+  /** Records whether the control thread is so far behind that queries are refused. */
+  public void setOverloaded(boolean isOverloaded) {
+    this.isOverloaded = isOverloaded;
+  }
+
   /** Returns whether a fill waits for ticks that have arrived since the last poll. */
   public boolean hasStreamAdvanced() {
     for (int shard = findActive(0); shard >= 0; shard = findActive(shard + 1)) {
@@ -222,6 +229,9 @@ public final class EdgeFills implements StateMachine {
     }
     context.peers().advanceClock(nowNanos);
     if (nowNanos >= nextCheckNanos) {
+      if (hasTimer) {
+        context.stalls().recordTimer(nowNanos - nextCheckNanos, isOverloaded, nowNanos);
+      }
       nextCheckNanos = RegionContext.alignNanos(nowNanos, Report.INTERVAL_NANOS);
       checkPeers(nowNanos);
     }

@@ -21,11 +21,7 @@ final class PeerRecord {
   /** The interval while the edge answers, and only its fill lane is probed. */
   private static final long LANE_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /**
-   * An edge whose kernel still acknowledges has not crashed, so it gets as much time as the promise
-   * to serve again after 10 s allows (journal/one-refetch.md).
-   */
-  static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
+  static final long PAUSE_TIMEOUT_NANOS = Grant.PAUSE_TIMEOUT_NANOS;
 
   private static final long UNACKNOWLEDGED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 

@@ -18,6 +18,7 @@ record RegionContext(
     EntryStore store,
     Assignment assignment,
     FailureDetector peers,
+    StallMeter stalls,
     AnswerOutbox answers) {
   Peer self() {
     return environment.self();

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,6 @@ final class Replication {
    */
   private static final long DUTY_TIMEOUT_NANOS = 4 * Report.IDLE_INTERVAL_NANOS;
 
-  /** A deposed owner gets its slot back only after this long without a silence. */
-  private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private static final int MAX_SESSION_COUNT = 16;
 
   private record Session(long id, long nextSequence) {}
@@ -37,6 +33,9 @@ final class Replication {
   private final LeaderLink link;
   private final ReadInterest interest;
   private final ServingFollowers serving;
+
+  /** A deposed owner gets its slot back only after this time without a silence. */
+  private final Probation probation = new Probation();
 
   /** Least recently active sender first. */
   private final LinkedHashMap<Peer, Session> sessions = new LinkedHashMap<>();
@@ -51,6 +50,13 @@ final class Replication {
   /** The log that the incoming sessions have filled. */
   private @Nullable SlotLog filledLog;
 
+  /**
+   * A former owner that was starved. Without load it looks healthy, so preference alone never
+   * returns the slot to it: another failure would cost reads, and the return gains only balance.
+   */
+  private @Nullable Peer starvedPredecessor;
+
+  private boolean wasOwner;
   private boolean hasServingFollower;
   private long copiedCount;
   private long unreportedReadCount;
@@ -58,7 +64,6 @@ final class Replication {
   private long requestedGeneration;
   private long sendDutyNanos = Stamps.NONE;
   private long receiveDutyNanos = Stamps.NONE;
-  private long probationStartNanos;
 
   /** Whether an entry of this edge's log has missed a session since the last scan. */
   private boolean hasUncopiedEntries;
@@ -105,10 +110,17 @@ final class Replication {
     Peer standby = sender.getReceiver();
     List<Peer> candidates = slot.getCandidates();
     boolean isPreferred =
-        !candidates.contains(context.self()) || candidates.getFirst().equals(standby);
+        !candidates.contains(context.self())
+            || (candidates.getFirst().equals(standby) && !standby.equals(starvedPredecessor));
+    int standbyPercent = sender.getReceiverStallPercent();
+    boolean isStarved = StallMeter.isStarvedBeside(context.stalls().getPercent(), standbyPercent);
     boolean isOnProbation =
-        slot.isFormerOwner(standby) && getRunningNanos() - probationStartNanos < PROBATION_NANOS;
-    return slot.isLeaving || (isPreferred && !isOnProbation) ? standby : null;
+        slot.isFormerOwner(standby)
+            && (isStarved
+                ? probation.hasJustBegun(getRunningNanos())
+                : probation.isActive(getRunningNanos()));
+    boolean isBetter = isStarved || (isPreferred && standbyPercent < StallMeter.STARVED_PERCENT);
+    return slot.isLeaving || (isBetter && !isOnProbation) ? standby : null;
   }
 
   /** Counts reads at this edge, which a follower reports to its owner. */
@@ -129,8 +141,12 @@ final class Replication {
    */
   void onGrant(long nowNanos) {
     Peer predecessor = slot.takePredecessor();
+    if (slot.isOwner() && !wasOwner) {
+      starvedPredecessor = null;
+      probation.recordFailure(getRunningNanos());
+    }
+    wasOwner = slot.isOwner();
     if (predecessor != null && sender == null && !hasUncopiedEntries) {
-      probationStartNanos = getRunningNanos();
       sender = new CopySender(context, slot, predecessor, true, nowNanos);
       senders.put(predecessor, sender);
     }
@@ -185,7 +201,8 @@ final class Replication {
             session.nextSequence,
             slot.isLeaving,
             isFromOwner ? unreportedReadCount : 0,
-            isFromOwner ? interest.takeRenewals(slot.getGeneration(), nowNanos) : List.of()));
+            isFromOwner ? interest.takeRenewals(slot.getGeneration(), nowNanos) : List.of(),
+            context.stalls().getPeakPercent()));
     unreportedReadCount = 0;
     checkLogDropped();
     return isAccepted;
@@ -195,6 +212,9 @@ final class Replication {
     if (ack.isLeaving() && !leavers.contains(peer)) {
       leavers.removeIf(leaver -> !slot.getCandidates().contains(leaver) && !slot.isServing(leaver));
       leavers.add(peer);
+    }
+    if (ack.stallPercent() >= StallMeter.STARVED_PERCENT && slot.isFormerOwner(peer)) {
+      starvedPredecessor = peer;
     }
     CopySender session = findSender(peer);
     if (session != null) {
@@ -215,10 +235,9 @@ final class Replication {
     hasUncopiedEntries |= sender != null && kept == null && !sender.isDrained();
     sender = kept;
     if (first != null
-        && (kept == null
-            || !slot.isOwner()
-            || !context.peers().isHealthy(first, Expectation.ANSWER))) {
-      probationStartNanos = getRunningNanos();
+        && slot.isOwner()
+        && (kept == null || !context.peers().isHealthy(first, Expectation.ANSWER))) {
+      probation.restart(getRunningNanos());
     }
     Map<Peer, CopySender.Pace> paces = selectFollowers(first, nowNanos);
     senders.values().removeIf(old -> old.isClosed() || !paces.containsKey(old.getReceiver()));
@@ -240,7 +259,7 @@ final class Replication {
       sender = senders.get(first);
       hasUncopiedEntries = false;
     }
-    serving.announceFollowers(this::isReady, nowNanos);
+    serving.announceFollowers(this::mayServe, nowNanos);
     return deadlineNanos;
   }
 
@@ -259,7 +278,7 @@ final class Replication {
     for (Peer candidate : slot.isOwner() ? slot.getCandidates() : List.<Peer>of()) {
       if (isUsable(candidate)
           && (findSender(candidate) != null
-              || getRunningNanos() - readySinceNanos > PROBATION_NANOS)) {
+              || getRunningNanos() - readySinceNanos > Probation.MIN_NANOS)) {
         paces.putIfAbsent(candidate, CopySender.Pace.BACKGROUND);
       }
     }
@@ -283,9 +302,14 @@ final class Replication {
     filledLog = log;
   }
 
-  private boolean isReady(Peer follower) {
+  /** A starved follower gets no queries, unless this edge is about as short of CPU time. */
+  private boolean mayServe(Peer follower) {
     CopySender session = findSender(follower);
-    return session != null && session.isReady();
+    return session == null
+        ? slot.isServing(follower)
+        : (session.isReady() || slot.isServing(follower))
+            && !StallMeter.isStarvedBeside(
+                session.getReceiverStallPercent(), context.stalls().getPeakPercent());
   }
 
   private @Nullable CopySender findSender(@Nullable Peer receiver) {

@@ -67,13 +67,12 @@ final class ServingFollowers {
     return selected;
   }
 
-  /** Continues the announcement of the selected followers that are ready or already serve. */
-  void announceFollowers(Predicate<Peer> isReady, long nowNanos) {
+  /** Continues the announcement of the selected followers that satisfy {@code mayServe}. */
+  void announceFollowers(Predicate<Peer> mayServe, long nowNanos) {
     if (!slot.isOwner() || nowNanos - stepNanos < Report.INTERVAL_NANOS) {
       return;
     }
-    List<Peer> serving =
-        selected.stream().filter(peer -> slot.isServing(peer) || isReady.test(peer)).toList();
+    List<Peer> serving = selected.stream().filter(mayServe).toList();
     boolean isRepeatDue = !serving.isEmpty() && nowNanos - stepNanos >= REPEAT_INTERVAL_NANOS;
     if (isRepeatDue || !serving.equals(slot.getFollowers())) {
       nextMemberIndex = 0;

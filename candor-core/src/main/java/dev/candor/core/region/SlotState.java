@@ -196,6 +196,9 @@ final class SlotState {
       nextRequestNanos = Stamps.NONE;
       revision++;
     }
+    // An edge that only the leader cannot hear still hands its values over.
+    stopAwaiting(
+        former -> grant.isSilent(former) && !context.peers().isHealthy(former, Expectation.DUTY));
     if (!mayRequest() && grant.suffixEnd() != Report.NO_CURSOR && cursor >= grant.suffixEnd()) {
       hasSuffix = true;
       revision++;

@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
  * contains it.
  */
 public record TaggedField(int tag, ByteBuffer value) {
+  private static final int NO_TAG = -1;
+
   public boolean isIgnorable() {
     return tag % 2 == 1;
   }
@@ -23,13 +25,33 @@ public record TaggedField(int tag, ByteBuffer value) {
    * @throws MalformedMessageException if one of them is not ignorable
    */
   public static void skipRemaining(WireReader reader) {
+    var _ = readByteField(NO_TAG, reader);
+  }
+
+  /** Appends a field of one byte to a message, unless {@code value} is 0. */
+  public static void writeByteField(int tag, int value, WireWriter writer) {
+    if (value != 0) {
+      new TaggedField(tag, ByteBuffer.wrap(new byte[] {(byte) value})).encode(writer);
+    }
+  }
+
+  /**
+   * Reads the fields that follow a message, and returns the unsigned byte with {@code tag}, or 0.
+   *
+   * @throws MalformedMessageException if another field is not ignorable
+   */
+  public static int readByteField(int tag, WireReader reader) {
+    int value = 0;
     while (reader.getRemainingBytes() > 0) {
       TaggedField field = decode(reader);
-      if (!field.isIgnorable()) {
+      if (field.tag == tag && field.value.hasRemaining()) {
+        value = Byte.toUnsignedInt(field.value.get());
+      } else if (!field.isIgnorable()) {
         throw new MalformedMessageException(
             "the message has the unknown field " + field.tag + ", which needs a later release");
       }
     }
+    return value;
   }
 
   public void encode(WireWriter writer) {

@@ -60,6 +60,29 @@ class FollowerTest {
     assertThat(countQueries()).containsOnlyKeys(region.getOwner().peer().address());
   }
 
+  @Test
+  void starvedFollowerGetsNoQueries() {
+    RegionFixture region = createRegion(128);
+    readHotKey(region, 4_000);
+    Address owner = region.getOwner().peer().address();
+    List<RegionFixture.Edge> followers =
+        region.edges.stream()
+            .filter(edge -> !edge.peer().address().equals(owner))
+            .filter(edge -> countQueries().containsKey(edge.peer().address()))
+            .toList();
+    assertThat(followers).isNotEmpty();
+
+    for (int period = 0; period < 30; period++) {
+      sent.clear();
+      followers.forEach(region::pauseEdge);
+      readHotKey(region, 70);
+      followers.forEach(region::resumeEdge);
+      readHotKey(region, 30);
+    }
+
+    assertThat(countQueries()).containsOnlyKeys(owner);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pause", "crash"})
   void readersOfAFaultyFollowerAskTheOwner(String fault) {

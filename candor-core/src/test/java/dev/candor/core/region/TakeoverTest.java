@@ -221,6 +221,53 @@ class TakeoverTest {
     assertReadAwaits(owner, KEY);
   }
 
+  @Test
+  void successorsCountAFormerOwnersPauseFromItsStart() {
+    region.isLost = matchType(Copy.class);
+    region.assertReads(owner, OTHER_KEY, 10);
+    region.pauseEdge(owner);
+    region.runMillis(6_000);
+    // The spare has never waited for the first owner.
+    region.crashEdge(standby);
+    region.runMillis(1_000);
+    List<Object> read = region.startRead(spare, OTHER_KEY);
+    region.runMillis(800);
+    assertThat(read).isEmpty();
+
+    region.runMillis(1_200);
+
+    assertThat(read).containsExactly(region.getVersion(OTHER_KEY));
+  }
+
+  @Test
+  void formerOwnerThatOnlyTheLeaderCannotHearIsStillAwaited() {
+    region.isDelayed =
+        matchType(Copy.class).and(envelope -> ((Copy) envelope.message()).fills().size() > 0);
+    region.assertReads(owner, OTHER_KEY, 10);
+    region.isLost = matchLink(owner.peer(), ORIGIN);
+    region.runMillis(10_000);
+    List<Object> read = region.startRead(region.getOwner(), OTHER_KEY);
+    region.runMillis(500);
+    region.isDelayed = _ -> false;
+    region.runMillis(1_000);
+
+    assertThat(read).containsExactly(region.getVersion(OTHER_KEY));
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
+  }
+
+  @Test
+  void probationDoublesAfterARelapse() {
+    for (int probationMillis : List.of(10_000, 20_000, 40_000)) {
+      region.pauseEdge(owner);
+      region.runMillis(1_000);
+      region.resumeEdge(owner);
+      region.runMillis(probationMillis - 1_000);
+      assertThat(region.getOwner()).isEqualTo(standby);
+      region.runMillis(3_000);
+      assertThat(region.getOwner()).isEqualTo(owner);
+    }
+  }
+
   /** [InitialCopy] */
   @Test
   void joiningEdgeGetsTheSlotWithItsValues() {

@@ -44,6 +44,7 @@ final class RegionSlot {
   private final Map<Peer, Reporter> reporters = new LinkedHashMap<>();
   private final PushFilter pushes;
   private final RequestQueue requests;
+  private final long startNanos;
 
   /** The pushes that wait for a late owner. Reads would wait for what a paused one was sent. */
   private final ArrayDeque<PushBatch> delayedPushes = new ArrayDeque<>();
@@ -63,6 +64,7 @@ final class RegionSlot {
   RegionSlot(LeaderContext context, String region, StoredGrant stored, long nowNanos) {
     this.context = context;
     this.region = region;
+    startNanos = nowNanos;
     grant = stored.renew(context.getPosition().tick());
     pushes = new PushFilter(nowNanos);
     requests = new RequestQueue(context, region, this::isValid, this::appendPushes);
@@ -281,8 +283,20 @@ final class RegionSlot {
             suffixEnd,
             election.isContested(),
             isOverloaded,
-            ownerRoundTripNanos),
+            ownerRoundTripNanos,
+            isOwner(reporter) ? computeSilentOwnerMask(nowNanos) : 0),
         relays);
+  }
+
+  /** Lets each successor count a former owner's pause from its start, and not from the takeover. */
+  private int computeSilentOwnerMask(long nowNanos) {
+    int mask = 0;
+    for (int index = 0; index < grant.formerOwners().size(); index++) {
+      Reporter former = reporters.get(grant.formerOwners().get(index));
+      long silenceNanos = former == null ? nowNanos - startNanos : former.getOverdueNanos(nowNanos);
+      mask |= silenceNanos >= Grant.PAUSE_TIMEOUT_NANOS ? 1 << index : 0;
+    }
+    return mask;
   }
 
   private boolean isValid(Reporter reporter, LogMessage.Request request) {
