@@ -2,6 +2,7 @@ package dev.candor.simulator.engine;
 
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.fill.Copy;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -31,6 +32,9 @@ public final class Host {
 
   /** One iteration of the event loop reads this many messages before it polls. */
   private static final int MAX_BATCH_SIZE = 2_048;
+
+  /** Reading or installing this many values of a slot's copy costs as much as a message. */
+  private static final int COPIED_VALUES_PER_MESSAGE = 8;
 
   private static final int MAX_MERGED_RANGE_COUNT = 1_024;
 
@@ -233,7 +237,9 @@ public final class Host {
         nowNanos -> {
           addUnreadBytes(envelope, -1);
           recordMergedRanges(envelope.message());
-          chargeCpu(costs.messageNanos() + (long) (costs.byteNanos() * envelope.byteCount()));
+          chargeCpu(
+              computeMessageNanos(envelope.message())
+                  + (long) (costs.byteNanos() * envelope.byteCount()));
           receiver.onMessage(envelope.sender(), envelope.message(), nowNanos);
         });
   }
@@ -283,7 +289,14 @@ public final class Host {
   /** A repair that this node did not receive as such is a merge, which decodes and encodes it. */
   void chargeSend(Message message, int byteCount) {
     sendListener.accept(message, byteCount);
-    chargeCpu(costs.messageNanos() + (long) (2 * costs.byteNanos() * recordMergedRanges(message)));
+    chargeCpu(
+        computeMessageNanos(message)
+            + (long) (2 * costs.byteNanos() * recordMergedRanges(message)));
+  }
+
+  private long computeMessageNanos(Message message) {
+    int valueCount = message instanceof Copy copy ? copy.fills().size() : 0;
+    return costs.messageNanos() + costs.messageNanos() * valueCount / COPIED_VALUES_PER_MESSAGE;
   }
 
   private MutableLong getByteCounter(TrafficKind kind) {
