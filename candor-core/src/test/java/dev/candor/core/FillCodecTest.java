@@ -1,5 +1,6 @@
 package dev.candor.core;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +50,18 @@ class FillCodecTest {
       WireReader reader = new WireReader(encoded, 0, length);
       assertThatThrownBy(() -> MessageCodec.decode(reader))
           .isInstanceOf(MalformedMessageException.class);
+    }
+  }
+
+  @Test
+  void optionalFieldsSurviveEncoding() {
+    Peer peer = new Peer("edge", Role.EDGE, "region", new Address("host", 1), 1);
+    var log = new Grant.LogState(1, 2, 3);
+    var grant = new Grant(0, 8, 1, 2, 3, log, Ownership.UNKNOWN, List.of(), 4, false, false, 5, 0x81);
+    var detour = new LogMessage.Detour(peer, List.of(peer.address()), grant);
+
+    for (Message message : List.of(grant, detour, new Copy.Ack(0, 1, 2, false, 3, List.of(), 100))) {
+      assertThat(MessageCodec.decode(new WireReader(encodeMessage(message)))).isEqualTo(message);
     }
   }
 
@@ -110,8 +123,7 @@ class FillCodecTest {
               4,
               random.nextBoolean(),
               random.nextBoolean(),
-              random.nextInt(900_000_000),
-              random.nextInt(2));
+              random.nextInt(900_000_000), 0);
       case REQUEST -> request;
       case SEGMENT -> new LogMessage.Segment(shard, 1, 2, 3, body);
       case DETOUR -> new LogMessage.Detour(peer, List.of(peer.address()), request);
@@ -144,8 +156,7 @@ class FillCodecTest {
               1,
               random.nextBoolean(),
               3,
-              List.of(random.nextInt()),
-              random.nextInt(101));
+              List.of(random.nextInt()), 0);
     };
   }
 

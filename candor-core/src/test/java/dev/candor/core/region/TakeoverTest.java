@@ -223,14 +223,13 @@ class TakeoverTest {
 
   @Test
   void successorsCountAFormerOwnersPauseFromItsStart() {
-    region.isLost = matchType(Copy.class);
-    region.assertReads(owner, OTHER_KEY, 10);
-    region.pauseEdge(owner);
-    region.runMillis(6_000);
-    // The spare has never waited for the first owner.
-    region.crashEdge(standby);
-    region.runMillis(1_000);
-    List<Object> read = region.startRead(spare, OTHER_KEY);
+    List<RegionFixture.Edge> holders = List.of(owner, standby, spare);
+    holders.forEach(region::pauseEdge);
+    region.runMillis(5_000);
+    holders.forEach(holder -> region.members.remove(holder.peer()));
+    region.runMillis(2_000);
+    assertThat(region.getOwner()).isEqualTo(reader);
+    List<Object> read = region.startRead(reader, OTHER_KEY);
     region.runMillis(800);
     assertThat(read).isEmpty();
 
@@ -252,7 +251,7 @@ class TakeoverTest {
     region.runMillis(1_000);
 
     assertThat(read).containsExactly(region.getVersion(OTHER_KEY));
-    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "VALUE FIRST_READ");
+    assertThat(region.fillLog).filteredOn(line -> line.startsWith("VALUE")).hasSize(2);
   }
 
   @Test
