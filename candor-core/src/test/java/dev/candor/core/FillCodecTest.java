@@ -1,6 +1,5 @@
 package dev.candor.core;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +32,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class FillCodecTest {
   @Property(seed = "1", tries = 300)
@@ -57,10 +57,12 @@ class FillCodecTest {
   void optionalFieldsSurviveEncoding() {
     Peer peer = new Peer("edge", Role.EDGE, "region", new Address("host", 1), 1);
     var log = new Grant.LogState(1, 2, 3);
-    var grant = new Grant(0, 8, 1, 2, 3, log, Ownership.UNKNOWN, List.of(), 4, false, false, 5, 0x81);
+    var grant =
+        new Grant(0, 8, 1, 2, 3, log, Ownership.UNKNOWN, List.of(), 4, false, false, 5, 0x81);
     var detour = new LogMessage.Detour(peer, List.of(peer.address()), grant);
 
-    for (Message message : List.of(grant, detour, new Copy.Ack(0, 1, 2, false, 3, List.of(), 100))) {
+    for (Message message :
+        List.of(grant, detour, new Copy.Ack(0, 1, 2, false, 3, List.of(), 100))) {
       assertThat(MessageCodec.decode(new WireReader(encodeMessage(message)))).isEqualTo(message);
     }
   }
@@ -123,7 +125,8 @@ class FillCodecTest {
               4,
               random.nextBoolean(),
               random.nextBoolean(),
-              random.nextInt(900_000_000), 0);
+              random.nextInt(900_000_000),
+              0);
       case REQUEST -> request;
       case SEGMENT -> new LogMessage.Segment(shard, 1, 2, 3, body);
       case DETOUR -> new LogMessage.Detour(peer, List.of(peer.address()), request);
@@ -151,12 +154,7 @@ class FillCodecTest {
               bits);
       case COPY_ACK ->
           new Copy.Ack(
-              shard,
-              random.nextLong(),
-              1,
-              random.nextBoolean(),
-              3,
-              List.of(random.nextInt()), 0);
+              shard, random.nextLong(), 1, random.nextBoolean(), 3, List.of(random.nextInt()), 0);
     };
   }
 
