@@ -8,8 +8,8 @@ Found by a model that tested the reverse proxy and wrote none of it.
 
 **What failed.** A fix in the edge would also protect copies of the file. But with a mock server, HAProxy also ended the stream normally after an invalid chunk size, with and without a pause before the close, and after a chunk that lacked its data (2 runs each). Over HTTP/1.1, curl reported each.
 
-**Fix.** The file offers only HTTP/1.1. It says so explicitly, so that it does not depend on a version's default.
+**Fix.** The file offers HTTP/2 only from HAProxy 3.2. Built from their release tags, 2.8.0, 3.0.0 and 3.1.0 hid the mock's truncation too, and 3.2.0 and 3.4.0 reset the stream.
 
 **Test.** `LoadBalancerIT.assertTruncationIsVisible`, for both files.
 
-**Cost.** A browser opens at most six connections to the site, and each watch takes one, as behind the nginx file.
+**Cost.** Before 3.2, a browser opens at most six connections to the site, and each watch takes one, as behind the nginx file.

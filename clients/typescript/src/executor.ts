@@ -17,6 +17,8 @@ const MAX_BACKOFF_MS = 100;
 /** An attempt gets one more attempt timeout for each such part of its body. */
 const BYTES_PER_ATTEMPT_TIMEOUT = 128 << 10;
 
+/** A path without a query that some proxies change. The node compares it with the one that arrives. */
+const REWRITABLE_PATH = /^(?![^?]*\?).*(?:[%;]|\/\/)/;
 /** The codes with which Node.js reports that it sent nothing. Browsers report none. */
 const CONNECT_ERROR_CODES = new Set([
   "ECONNREFUSED",
@@ -161,7 +163,11 @@ export class Executor {
   /** Asks for the current token, and adds it to the request's fields. */
   async createHeaders(request: NodeRequest): Promise<Headers> {
     const token = (await this.settings.getToken()).trim();
-    const fields = { ...request.headers, Authorization: token && `Bearer ${token}` };
+    const fields = {
+      ...request.headers,
+      Authorization: token && `Bearer ${token}`,
+      "Candor-Path": REWRITABLE_PATH.test(request.target) ? request.target : "",
+    };
     return new Headers(Object.entries(fields).filter(([, value]) => value !== ""));
   }
 

@@ -121,6 +121,22 @@ test("a write is known to have had no effect only if no attempt that could have 
   await assert.rejects(put(redirect), OutcomeUnknownError);
 });
 
+test("a path that a proxy may change is repeated in a field", async () => {
+  const sentPaths: (string | null)[] = [];
+  const session = new CandorClient({
+    edges: ["http://edge"],
+    fetch: (_, init) => {
+      sentPaths.push(new Headers(init?.headers).get("Candor-Path"));
+      return Promise.resolve(
+        Response.json({ entries: [] }, { headers: { "Candor-Version": "0:1:0" } }),
+      );
+    },
+  }).openSession();
+  await Promise.all(["/a%2Fb", "/a//b", "/a/b"].map((key) => session.get(key)));
+  await session.getSnapshot(["/a%2Fb"]);
+  assert.deepEqual(sentPaths, ["/a%2Fb", "/a//b", null, null]);
+});
+
 test("bad input is refused before anything is sent", async () => {
   assert.throws(() => new CandorClient({ edges: ["edge:80"] }), /node URL edge:80/);
   assert.throws(() => new CandorClient({ edges: ["http://edge"], timeoutMs: NaN }), /timeoutMs/);

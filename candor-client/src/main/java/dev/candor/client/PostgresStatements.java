@@ -78,9 +78,10 @@ final class PostgresStatements {
           "dependencies apply to the transaction that declares them; call setAutoCommit(false) first");
     }
     if (!versions.isEmpty()) {
+      // A rollback to a savepoint would discard a transactional message.
       try (PreparedStatement statement =
           connection.prepareStatement(
-              "SELECT pg_logical_emit_message(true, 'candor.after', ?::text)")) {
+              "SELECT pg_logical_emit_message(false, 'candor.after', ?::text)")) {
         statement.setString(1, versions.toString());
         statement.execute();
       }

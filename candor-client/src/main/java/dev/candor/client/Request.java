@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A request that any edge, or any origin, can take.
@@ -13,6 +14,12 @@ import java.util.Map;
  * @param target the escaped path and query
  */
 record Request(String method, String target, Map<String, String> headers, byte[] body) {
+  /**
+   * A path without a query that some proxies change. The node compares it with the one that
+   * arrives.
+   */
+  private static final Pattern REWRITABLE_PATH = Pattern.compile("(?![^?]*\\?).*(?:[%;]|//).*");
+
   Request(String method, String target, Map<String, String> headers) {
     this(method, target, headers, new byte[0]);
   }
@@ -43,6 +50,9 @@ record Request(String method, String target, Map<String, String> headers, byte[]
             .timeout(timeout)
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     headers.forEach(builder::header);
+    if (REWRITABLE_PATH.matcher(target).matches()) {
+      builder.header("Candor-Path", target);
+    }
     return builder.build();
   }
 }

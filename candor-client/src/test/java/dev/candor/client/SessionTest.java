@@ -115,6 +115,17 @@ class SessionTest {
   }
 
   @Test
+  void repeatsAPathThatAProxyMayChange() {
+    first.addVersion(404, "0:1:0");
+
+    Stream.of("/a%2Fb", "/a//b", "/a/b").forEach(session::get);
+
+    assertThat(first.requests)
+        .map(request -> request.headers().getFirst("Candor-Path"))
+        .containsExactly("/a%2Fb", "/a//b", null);
+  }
+
+  @Test
   void repeatsConditionalWriteWithUnknownOutcome() {
     first.addAnswer(504, "");
     second.addVersion(204, "0:5:0");

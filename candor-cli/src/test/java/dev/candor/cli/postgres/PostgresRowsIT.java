@@ -10,6 +10,7 @@ import dev.candor.server.transport.LinkRule;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -556,7 +557,9 @@ class PostgresRowsIT {
           .shapeLink("origin-0", "edge-0-0", new LinkRule(false, Duration.ofMillis(400), 0, 0));
       TestDatabase.execute(cause, "UPDATE items SET value = 'cause' WHERE id = 2");
       assertThat(session.recordCommits(cause).shard()).isZero();
+      Savepoint savepoint = effect.setSavepoint();
       session.declareDependencies(effect);
+      effect.rollback(savepoint);
       effect.commit();
       cluster.awaitBody("/items/3", PostgresCluster.formatItem(3, "effect"));
       assertThat(client.openSession().get("/items/2").getText()).contains("cause");
@@ -566,7 +569,7 @@ class PostgresRowsIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, junk", "true, 0:99999999999999:0", "false, 0:1:0"})
+  @CsvSource({"true, junk", "true, 0:99999999999999:0", "false, junk", "false, 0:99999999999999:0"})
   void invalidDependencyStillOrdersItsTransaction(boolean isTransactional, String version)
       throws Exception {
     String upsert =

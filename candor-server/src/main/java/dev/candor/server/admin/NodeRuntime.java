@@ -9,6 +9,7 @@ import dev.candor.server.config.Units;
 import dev.candor.server.http.HttpHandler;
 import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.HttpServer;
+import dev.candor.server.http.PathCheck;
 import dev.candor.server.log.AccessLog;
 import dev.candor.server.log.JsonLinesFile;
 import dev.candor.server.log.LatencyHistogram;
@@ -121,7 +122,7 @@ public final class NodeRuntime implements AutoCloseable {
                 context.httpLoops(),
                 config.getHttpBindAddress(),
                 security.getClientOptions().withShortReads(context.self().role() == Role.EDGE),
-                new RequestObserver(node.getHttpHandler(), latencies, accessLog)));
+                new RequestObserver(new PathCheck(node.getHttpHandler()), latencies, accessLog)));
     resources.push(
         HttpServer.start(
             context.httpLoops(),

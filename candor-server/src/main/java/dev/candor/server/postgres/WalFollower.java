@@ -6,7 +6,6 @@ import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.failover.DatabaseClock;
 import dev.candor.server.postgres.failover.FenceAuthority;
 import dev.candor.server.postgres.failover.Members;
-import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.sql.XidSnapshot;
@@ -14,6 +13,8 @@ import dev.candor.server.postgres.wal.WalMessage;
 import dev.candor.server.postgres.wal.WalReader;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +54,12 @@ final class WalFollower implements AutoCloseable {
   private @Nullable XidSnapshot visibleXids;
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
+
+  /**
+   * The contents of the non-transactional dependency messages that precede the next transaction.
+   */
+  private final List<String> pendingDependencies = new ArrayList<>();
+
   private boolean hasUnknownDependency;
   private boolean hasSilentShard;
 
@@ -97,6 +104,10 @@ final class WalFollower implements AutoCloseable {
       fences.commits().awaitReplication(transaction.getBegin());
       awaitVisibility(transaction);
       transaction.storeWithholdings();
+      for (String versions : pendingDependencies) {
+        addDependencies(versions, transaction);
+      }
+      pendingDependencies.clear();
       PendingFences.Fence fence = readTransaction(transaction);
       if (hasUnknownDependency && !Objects.equals(orderedXids, visibleXids)) {
         hasSilentShard = !transaction.addAllShardDependencies(findExpiryNanos(transaction));
@@ -144,6 +155,16 @@ final class WalFollower implements AutoCloseable {
     }
   }
 
+  private void addDependencies(String versions, TransactionBuffer transaction)
+      throws InterruptedException {
+    hasUnknownDependency |=
+        !transaction.addDependencies(
+            versions,
+            hasUnknownDependency
+                || Objects.equals(orderedXids, visibleXids)
+                || (hasSilentShard && findExpiryNanos(transaction) - System.nanoTime() <= 0));
+  }
+
   /** Returns the fence that counts from this transaction on, or null. */
   private PendingFences.@Nullable Fence readTransaction(TransactionBuffer transaction)
       throws SQLException, InterruptedException {
@@ -179,14 +200,8 @@ final class WalFollower implements AutoCloseable {
         case WalMessage.Truncate truncate -> tables.applyTruncate(truncate, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(DdlMessage.PREFIX) ->
             tables.applyDdlMessage(logical.content(), transaction);
-        case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) -> {
-          hasUnknownDependency |=
-              !transaction.addDependencies(
-                  logical.content(),
-                  hasUnknownDependency
-                      || Objects.equals(orderedXids, visibleXids)
-                      || (hasSilentShard && findExpiryNanos(transaction) - System.nanoTime() <= 0));
-        }
+        case WalMessage.Logical logical when logical.prefix().equals(DEPENDENCY_PREFIX) ->
+            addDependencies(logical.content(), transaction);
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
             misplacedRows.applyMessage(logical.content(), tables::skipMarker, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {
@@ -287,15 +302,9 @@ final class WalFollower implements AutoCloseable {
         return begin;
       } else if (message instanceof WalMessage.Logical logical
           && logical.prefix().equals(DEPENDENCY_PREFIX)) {
-        context
-            .status()
-            .recordError(
-                DataError.INVALID_DEPENDENCY,
-                "a "
-                    + DEPENDENCY_PREFIX
-                    + " message is not transactional; pass true to pg_logical_emit_message");
+
         // The transaction that emitted it commits later, and so follows the next one.
-        hasUnknownDependency = true;
+        pendingDependencies.add(logical.content());
         orderedXids = null;
       }
     }
