@@ -1,6 +1,8 @@
 package dev.candor.server.http;
 
 import io.netty.util.AsciiString;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a request whose path is not the one that its client repeats in {@code Candor-Path}. A
@@ -31,6 +33,11 @@ public final class PathCheck implements HttpHandler {
           .toException();
     }
     next.handle(exchange);
+  }
+
+  @Override
+  public @Nullable LongSupplier getArrivalClock() {
+    return next.getArrivalClock();
   }
 
   @Override
