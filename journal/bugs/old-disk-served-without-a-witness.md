@@ -16,7 +16,7 @@ A former only voter acknowledged a write beside its paused later replicas.
 | Another shard refuses connections after a reboot | It gets the whole timeout, unless one of its replicas has answered |
 | A witness's file is damaged, or cannot be written | It is a `problem` in the status. With damaged positions, the origin answers no survey of a shard until it has seen that one serve |
 
-`candor cluster up` deletes the record if its directory comes from another path, since the record is then of the other directory's cluster.
+`candor cluster up` deletes its single copies' records, because copies of its directory run at the same ports. It first did so only for a copy, and then refused the original after that copy had taken a write (`BootstrapIT.clusterUpServesADirectoryAfterItsCopyTookWrites`).
 
 **What no fix reaches.** In one execution a region loses power while it is cut off. In the other, its shard went on, perhaps gained replicas, acknowledged a write, and then rebooted onto block-level snapshots while it was cut off.
 The disks, the empty memories and the missing messages are equal. The first must recover without an operator, so the second serves too, until a witness arrives. Refusing only writes would also stop the first.

@@ -78,10 +78,8 @@ final class ClusterStores {
       if (ownId == null || ownId.equals(storedId)) {
         NodeConfig config = createConfig(store.origin, clusterId);
         StoreBootstrap.adopt(config, storedId);
-        if (isFromAnotherDirectory()) {
-          // The record at this address is of the cluster that ran in the other directory.
-          Files.deleteIfExists(SingleCopyMemory.resolveFile(config));
-        }
+        // Copies of a local cluster's directory run at the same ports, so each start is a boot.
+        Files.deleteIfExists(SingleCopyMemory.resolveFile(config));
       }
     }
   }
@@ -104,7 +102,9 @@ final class ClusterStores {
 
   /** Returns whether the data comes from another directory, and ran at other addresses there. */
   private boolean isCopy(ClusterId storedId) throws IOException {
-    if (!isFromAnotherDirectory()) {
+    if (layout != null
+        && (layout.directory() == null
+            || layout.directory().equals(directory.toRealPath().toString()))) {
       return false;
     }
     for (Store store : stores) {
@@ -113,12 +113,6 @@ final class ClusterStores {
       }
     }
     return false;
-  }
-
-  private boolean isFromAnotherDirectory() throws IOException {
-    return layout == null
-        || (layout.directory() != null
-            && !layout.directory().equals(directory.toRealPath().toString()));
   }
 
   private NodeConfig createConfig(ClusterPlan.Node origin, ClusterId clusterId) {

@@ -99,6 +99,20 @@ class BootstrapIT {
             .toArray());
   }
 
+  @Test
+  void clusterUpServesADirectoryAfterItsCopyTookWrites() throws IOException {
+    Path data = root.resolve("data");
+    LocalCluster.start(data, FLAGS).close();
+    Candor.run(new ProcessBuilder("cp", "-R", data.toString(), root + "/copy"));
+    try (LocalCluster copy = LocalCluster.start(root.resolve("copy"), FLAGS)) {
+      assertThat(copy.put("/a", "copy").statusCode()).isEqualTo(204);
+    }
+
+    try (LocalCluster cluster = LocalCluster.start(data, FLAGS)) {
+      assertThat(cluster.get(cluster.getNode("edge-0-0"), "/a").statusCode()).isEqualTo(404);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"format-2/three-replicas.zip, 3", "format-4/single-copy.zip, 1"})
   void clusterUpOpensAReleasedDirectory(String fixtureName, int replicaCount) throws IOException {
