@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * Shares the permits of {@code pages.max_requests} among an upstream's paths, with a bounded queue.
  * Thread-safe.
  *
- * <p>A path gets another permit only while it holds fewer than {@code HELD_PER_FREE_PERMIT} for
+ * <p>A path gets a further permit only if it then holds at most {@code HELD_PER_FREE_PERMIT} for
  * each free one, and likewise for the queue, so stalled endpoints leave some of both. Waiting paths
  * take turns. A request that nobody awaits runs on, since its page may be stored, but only until
  * another request has to wait.
@@ -128,12 +128,13 @@ final class RequestLimiter {
   }
 
   private boolean isEligible(Share share) {
-    return share.heldCount < HELD_PER_FREE_PERMIT * freeCount;
+    return freeCount > 0
+        && (share.heldCount == 0 || share.heldCount < HELD_PER_FREE_PERMIT * (freeCount - 1));
   }
 
   private void dispatch() {
     while (!waitingShares.isEmpty()) {
-      // An ineligible share holds at least HELD_PER_FREE_PERMIT permits, so few are skipped.
+      // An ineligible share holds a permit, so at most one is skipped for each permit.
       Share next =
           freeCount == 0
               ? null

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestLimiterTest {
   private final List<String> granted = new ArrayList<>();
@@ -39,6 +41,17 @@ class RequestLimiterTest {
     IntStream.range(0, 7).forEach(index -> requestPermit("/" + index));
     assertThat(granted).hasSize(16).endsWith("/0", "/1");
     assertThat(refused).containsExactly("/a?18", "/a?19", "/6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "6, 5", "7, 6", "8, 7", "9, 7", "15, 13"})
+  void onePathGetsAtMostSevenEighthsOfASmallLimit(int permitCount, int expectedCount) {
+    createLimiter(permitCount, 100);
+    IntStream.range(0, permitCount).forEach(index -> requestPermit("/a?" + index));
+    assertThat(granted).hasSize(expectedCount);
+
+    requestPermit("/b");
+    assertThat(granted).endsWith("/b");
   }
 
   @Test
