@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
 import dev.candor.cli.cluster.ClusterManifest.Node;
+import dev.candor.cli.page.ScriptedApplication;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs clients/typescript/test/cluster-scenario.ts against real nodes, with the client installed
@@ -49,6 +53,16 @@ class TypeScriptClientIT {
       <script type="importmap">
       {"imports": {"candor-client": "/node_modules/candor-client/dist/index.js"}}
       </script>
+      """;
+
+  private static final String WATCH_EVENTS =
+      """
+      event: snapshot
+      data: {"entries":[{"key":"/a","version":"0:1:0","value":"1"}]}
+
+      event: heartbeat
+      data: {"current_at_ms":0,"sent_at_ms":0}
+
       """;
 
   @TempDir private static Path directory;
@@ -132,6 +146,71 @@ class TypeScriptClientIT {
           """
               .formatted(formatOptions(origins)));
       superviseScenario(() -> (List<?>) browser.evaluateExpression("lines"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Candor-Inputs exceeds the 16 KiB that Node.js accepts in a response head",
+      withExceptions = AssertionError.class)
+  void snapshotOf256KeysWorksInNode() throws Exception {
+    String script =
+        """
+        import {CandorClient} from "candor-client";
+        const session = new CandorClient({...%s, timeoutMs: 2000}).openSession();
+        const keys = Array.from({length: 256}, () => `/orders/${crypto.randomUUID()}`);
+        const readKeys = () => session.getSnapshot(keys).then(({entries}) => entries.length);
+        console.log(await readKeys().catch((error) => String(error).slice(-100)));
+        """
+            .formatted(formatOptions(List.of(getSiteUrl())));
+    if (startProgram("node", "--input-type=module", "--eval", script).waitFor() != 0) {
+      throw new IllegalStateException(Files.readString(directory.resolve("node.log")));
+    }
+
+    assertThat(Files.readAllLines(directory.resolve("node.log"))).containsExactly("256");
+  }
+
+  /** The scripted edge answers only its preflights late, and allows the browser to keep them. */
+  @Test
+  @ExpectedToFail(
+      value = "The watch's own preflight counts as age",
+      withExceptions = AssertionError.class)
+  void preflightDoesNotCountAsAgeInChromium() throws Exception {
+    AtomicInteger streamCount = new AtomicInteger();
+    try (var edge = new ScriptedApplication();
+        Browser browser = new Browser(URI.create(getSiteUrl() + "/page"))) {
+      edge.addPath(
+          "/",
+          (exchange, _) -> {
+            Headers fields = exchange.getResponseHeaders();
+            fields.set("Access-Control-Allow-Origin", "*");
+            fields.set("Access-Control-Allow-Headers", "authorization, candor-after");
+            fields.set("Access-Control-Max-Age", "600");
+            if (exchange.getRequestMethod().equals("OPTIONS")) {
+              Thread.sleep(1_050);
+            }
+            boolean isStream = exchange.getRequestMethod().equals("GET");
+            exchange.sendResponseHeaders(200, isStream ? 0 : -1);
+            if (isStream) {
+              exchange.getResponseBody().write(WATCH_EVENTS.getBytes(StandardCharsets.UTF_8));
+              exchange.getResponseBody().flush();
+              Thread.sleep(500);
+              streamCount.incrementAndGet();
+            }
+          });
+      browser.evaluateExpression(
+          """
+          import("candor-client").then(({CandorClient}) => {
+            window.snapshotCount = 0;
+            new CandorClient({edges: ["%s"], token: "secret", attemptTimeoutMs: 10000})
+              .openSession()
+              .watchKeys(["/a"], {onSnapshot: () => snapshotCount++, onStale: () => {}});
+          })
+          """
+              .formatted(edge.getUrl()));
+      await().atMost(Duration.ofSeconds(60)).until(() -> streamCount.get() >= 2);
+
+      assertThat(browser.evaluateExpression("snapshotCount")).isNotEqualTo(0L);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.candor.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedOutputIT {
   @AutoClose private final HttpClient client = HttpClient.newHttpClient();
@@ -25,22 +27,9 @@ class BlockedOutputIT {
   void edgeStartsServesAndStopsWhileNothingReadsItsOutput() throws Exception {
     try (PortReservation ports = PortReservation.reserve(2)) {
       int meshPort = ports.getMeshPort(0);
-      ProcessBuilder builder =
-          Candor.createProcessBuilder(
-              List.of(
-                  "edge",
-                  "--dev",
-                  "--origins=127.0.0.1:" + ports.getMeshPort(1),
-                  "--mesh-port=" + meshPort,
-                  "--set=http.access_log=-",
-                  "--set=admin.drain_delay=0s"));
-      builder.environment().put("CANDOR_JAVA_OPTS", "-Xmx256m -Xlog:class+load:stderr");
-      Process process = builder.start();
+      Process process = startEdge(ports);
       try {
-        await()
-            .atMost(Duration.ofSeconds(30))
-            .ignoreExceptionsInstanceOf(IOException.class)
-            .until(() -> sendGet(meshPort + Ports.ADMIN_OFFSET, "/healthz").statusCode() == 200);
+        waitUntilHealthy(meshPort);
         for (int index = 0; index < 200; index++) {
           String path = "/_candor/" + "x".repeat(900);
           assertThat(sendGet(meshPort + Ports.HTTP_OFFSET, path).statusCode()).isEqualTo(404);
@@ -59,6 +48,53 @@ class BlockedOutputIT {
         process.destroyForcibly();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The JVM writes a thread dump directly, while all threads are stopped",
+      withExceptions = AssertionError.class)
+  void edgeServesAfterAThreadDumpThatNothingReads() throws Exception {
+    try (PortReservation ports = PortReservation.reserve(2)) {
+      int meshPort = ports.getMeshPort(0);
+      Process process = startEdge(ports);
+      try {
+        waitUntilHealthy(meshPort);
+        Candor.run(new ProcessBuilder("sh", "-c", "kill -QUIT " + process.pid()));
+
+        assertThatCode(
+                () -> {
+                  for (int index = 0; index < 100; index++) {
+                    sendGet(meshPort + Ports.ADMIN_OFFSET, "/healthz");
+                    Thread.sleep(50);
+                  }
+                })
+            .doesNotThrowAnyException();
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  private static Process startEdge(PortReservation ports) throws IOException {
+    ProcessBuilder builder =
+        Candor.createProcessBuilder(
+            List.of(
+                "edge",
+                "--dev",
+                "--origins=127.0.0.1:" + ports.getMeshPort(1),
+                "--mesh-port=" + ports.getMeshPort(0),
+                "--set=http.access_log=-",
+                "--set=admin.drain_delay=0s"));
+    builder.environment().put("CANDOR_JAVA_OPTS", "-Xmx256m -Xlog:class+load:stderr");
+    return builder.start();
+  }
+
+  private void waitUntilHealthy(int meshPort) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> sendGet(meshPort + Ports.ADMIN_OFFSET, "/healthz").statusCode() == 200);
   }
 
   private HttpResponse<String> sendGet(int port, String path)

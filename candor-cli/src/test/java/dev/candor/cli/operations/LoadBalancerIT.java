@@ -3,6 +3,7 @@ package dev.candor.cli.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.candor.cli.Browser;
 import dev.candor.cli.Candor;
@@ -11,27 +12,36 @@ import dev.candor.cli.cluster.ClusterManifest;
 import dev.candor.cli.cluster.PortReservation;
 import dev.candor.cli.page.ScriptedApplication;
 import dev.candor.client.TrustStores;
+import dev.candor.server.admin.ResourceStack;
 import dev.candor.server.transport.LinkRule;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the shipped HAProxy and nginx settings, with only their addresses and files replaced. */
 class LoadBalancerIT {
@@ -40,6 +50,7 @@ class LoadBalancerIT {
   @TempDir Path directory;
   private final List<Process> balancers = new ArrayList<>();
   private final List<URI> urls = new ArrayList<>();
+  @AutoClose private final ResourceStack resources = new ResourceStack();
   private LocalCluster cluster;
 
   @AfterEach
@@ -57,7 +68,7 @@ class LoadBalancerIT {
     try (ScriptedApplication application = new ScriptedApplication();
         PortReservation ports = PortReservation.reserve(2)) {
       application.addCounter("/app/live", "Cache-Control", "no-store");
-      startCluster(application);
+      startCluster(application.getUrl());
       startBalancer(haproxy.getPath(), "-f", writeSettings("haproxy.cfg", ports.getMeshPort(0)));
       startBalancer(nginx.getPath(), "-e", "stderr", "-c", writeNginxMain(ports.getMeshPort(1)));
       assertThat(
@@ -101,7 +112,111 @@ class LoadBalancerIT {
     }
   }
 
-  private void startCluster(ScriptedApplication application) throws IOException {
+  @Test
+  @ExpectedToFail(
+      value = "nginx.conf leaves proxy_buffering on",
+      withExceptions = AssertionError.class)
+  void nginxPassesOnEachEventOfAnApplication() throws Exception {
+    CountDownLatch testEnd = new CountDownLatch(1);
+    try (ScriptedApplication application = new ScriptedApplication()) {
+      application.addPath(
+          "/app/events",
+          (exchange, _) -> {
+            exchange.getResponseHeaders().add("Content-Type", "text/event-stream");
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("data: first\n\n".getBytes(StandardCharsets.UTF_8));
+            exchange.getResponseBody().flush();
+            testEnd.await();
+          });
+
+      assertFirstLineThroughNginx(application.getUrl(), "/app/events", "data: first");
+    } finally {
+      testEnd.countDown();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edge forwards a 103 over HTTP/1.1, which nginx takes for the final response",
+      withExceptions = AssertionError.class)
+  void nginxPassesOnAPageWithEarlyHints() throws Exception {
+    String version =
+        Candor.run(new ProcessBuilder(Browser.findProgram("nginx").getPath(), "-v")).stderr();
+    assumeTrue(version.contains("nginx/1.22."), "later versions may know interim responses");
+    try (var application = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                try (Socket edge = application.accept()) {
+                  var _ = edge.getInputStream().read();
+                  edge.getOutputStream()
+                      .write(
+                          "HTTP/1.1 103 Early Hints\r\nLink: </a.css>; rel=preload\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\npage\n"
+                              .getBytes(StandardCharsets.UTF_8));
+                  return edge.getInputStream().readAllBytes();
+                }
+              }));
+
+      assertFirstLineThroughNginx(
+          "http://127.0.0.1:" + application.getLocalPort(), "/app/page", "page");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nginx.conf has no HTTP/2, and a browser opens six HTTP/1.1 connections to a host",
+      withExceptions = AssertionError.class)
+  void browserReadsThroughNginxBesideSixWatches() throws Exception {
+    try (ScriptedApplication application = new ScriptedApplication();
+        Browser browser = new Browser(startNginx(application.getUrl()).resolve("/keys/a"))) {
+      browser.evaluateExpression(
+          """
+          Promise.all(["a", "b", "c", "d", "e", "f"].map((name) => fetch(`/_candor/watch?checks_age&key=/keys/${name}`)))
+            .then((responses) => void (window.watches = responses))
+          """);
+
+      assertThat(
+              browser.evaluateExpression(
+                  "fetch('/keys/b', {signal: AbortSignal.timeout(3000)}).then(({status}) => status, String)"))
+          .isEqualTo(404L);
+    }
+  }
+
+  private void assertFirstLineThroughNginx(String upstream, String path, String expected)
+      throws Exception {
+    HttpRequest request = HttpRequest.newBuilder(startNginx(upstream).resolve(path)).build();
+    HttpClient client = createClient();
+    try {
+      assertThat(
+              client
+                  .sendAsync(request, HttpResponse.BodyHandlers.ofLines())
+                  .thenApplyAsync(response -> response.body().findFirst().orElse("")))
+          .succeedsWithin(Duration.ofSeconds(3))
+          .isEqualTo(expected);
+    } finally {
+      client.shutdownNow();
+    }
+  }
+
+  /** Starts a cluster behind nginx, and returns its URL once it serves. */
+  private URI startNginx(String upstream) throws IOException {
+    File nginx = Browser.findProgram("nginx");
+    startCluster(upstream);
+    startBalancer(
+        nginx.getPath(),
+        "-e",
+        "stderr",
+        "-c",
+        writeNginxMain(resources.push(PortReservation.reserve(1)).getMeshPort(0)));
+    URI url = urls.getFirst();
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreException(UncheckedIOException.class)
+        .until(() -> cluster.send("GET", url.resolve("/keys/a"), "").statusCode() == 404);
+    return url;
+  }
+
+  private void startCluster(String upstream) throws IOException {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
@@ -111,7 +226,7 @@ class LoadBalancerIT {
             "--shards=1",
             "--set=admin.warm_up=0s",
             "--set=routes=[{path: /keys/**, access: public}, {path: /app/**, access: public, upstream: '%s'}]"
-                .formatted(application.getUrl()));
+                .formatted(upstream));
     Path credentials = cluster.getDataDirectory().resolve("credentials");
     Files.writeString(
         directory.resolve("site.pem"),
@@ -198,7 +313,7 @@ class LoadBalancerIT {
   private String writeSettings(String name, int port) throws IOException {
     String text =
         Files.readString(SETTINGS.resolve(name))
-            .replaceFirst(":?443 ssl", "127.0.0.1:" + port + " ssl")
+            .replaceAll(":?443 ssl", "127.0.0.1:" + port + " ssl")
             .replace("/etc/candor", directory.toString())
             .replace("edges.example.com", "localhost");
     for (int index = 0; index < 2; index++) {

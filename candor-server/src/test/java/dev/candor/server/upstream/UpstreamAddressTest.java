@@ -3,6 +3,7 @@ package dev.candor.server.upstream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.Ports;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The deployment at 127.91.0.N, a subnet that no other test binds, answers with 200 + N. */
 @Timeout(30)
@@ -88,6 +90,19 @@ class UpstreamAddressTest {
     advanceClock(Duration.ofSeconds(2));
 
     await().until(() -> sendRequests(2).contains("203"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a failed connect takes an address out of turn",
+      withExceptions = AssertionError.class)
+  void addressThatClosesEachConnectionIsSkipped() {
+    deployments.getLast().removeContext("/");
+    deployments.getLast().createContext("/", HttpExchange::close);
+    setAddresses(1, 2);
+    sendRequests(10);
+
+    assertThat(sendRequests(10)).containsOnly("201");
   }
 
   @Test
