@@ -12,4 +12,4 @@ Recorded by the project as a limit of its threat model.
 
 **Remainder.** Before the theft is known, the thief's handshake is the edge's own, and no node can tell them apart. Clients do not read the list.
 
-**Cost.** One setting.
+**Cost.** One setting. An unreadable list may revoke any key, so it cuts its node off (`unreadableFileDoesNotHideARevocation`).

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
@@ -58,6 +59,13 @@ public final class Credentials implements AutoCloseable {
   /** The PEM files. {@code revokedFile} lists the certificates whose keys are refused. */
   private record Sources(
       Path certificateFile, Path keyFile, Path caFile, @Nullable Path revokedFile) {
+    /** Such a file may revoke any key. */
+    boolean isRevokedFileUnreadable() {
+      return revokedFile != null
+          && Files.exists(revokedFile)
+          && !(Files.isRegularFile(revokedFile) && Files.isReadable(revokedFile));
+    }
+
     List<X509Certificate> readRevoked() throws IOException, CertificateException {
       return revokedFile == null || CredentialFiles.readText(revokedFile).isBlank()
           ? List.of()
@@ -188,7 +196,8 @@ public final class Credentials implements AutoCloseable {
    */
   private static Contexts reduceTrust(Contexts previous, Sources sources) {
     PeerTrustManager trust = previous.trustManager;
-    List<X509Certificate> listed = Pem.readIntactCertificates(sources.caFile);
+    List<X509Certificate> listed =
+        sources.isRevokedFileUnreadable() ? List.of() : Pem.readIntactCertificates(sources.caFile);
     List<X509Certificate> authorities =
         trust.authorities.stream().filter(listed::contains).toList();
     List<X509Certificate> revoked =

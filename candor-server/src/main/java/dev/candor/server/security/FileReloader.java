@@ -30,11 +30,13 @@ public final class FileReloader<T> implements AutoCloseable {
     T load() throws IOException, GeneralSecurityException;
   }
 
+  private record Content(ByteBuffer bytes, @Nullable Class<?> errorType) {}
+
   private final List<Path> files;
   private final Loader<T> loader;
   private final UnaryOperator<T> fallback;
   private final Thread thread;
-  private List<ByteBuffer> contents;
+  private List<Content> contents;
   private int blankCheckCount;
   private volatile @Nullable String problem;
   private volatile T value;
@@ -85,7 +87,7 @@ public final class FileReloader<T> implements AutoCloseable {
   }
 
   private void reloadIfChanged() {
-    List<ByteBuffer> currentContents = readContents(files);
+    List<Content> currentContents = readContents(files);
     boolean hasChanged = !currentContents.equals(contents);
     if (!hasChanged && problem == null) {
       return;
@@ -97,7 +99,7 @@ public final class FileReloader<T> implements AutoCloseable {
       blankCheckCount = 0;
       LOGGER.info("Reloaded {}", files);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
-      boolean isBlank = contents.isEmpty() || !contents.stream().allMatch(ByteBuffer::hasRemaining);
+      boolean isBlank = contents.stream().anyMatch(content -> !content.bytes.hasRemaining());
       blankCheckCount = isBlank ? blankCheckCount + 1 : 0;
       if (blankCheckCount > GRACE_CHECK_COUNT
           ? hasChanged || blankCheckCount == GRACE_CHECK_COUNT + 1
@@ -112,16 +114,16 @@ public final class FileReloader<T> implements AutoCloseable {
     }
   }
 
-  /** Returns an empty list if a file is unreadable; the loader then reports the cause. */
-  private static List<ByteBuffer> readContents(List<Path> files) {
-    List<ByteBuffer> contents = new ArrayList<>();
-    try {
-      for (Path file : files) {
-        contents.add(ByteBuffer.wrap(Files.readAllBytes(file)));
+  /** Has the type of the error in place of an unreadable file; the loader reports the cause. */
+  private static List<Content> readContents(List<Path> files) {
+    List<Content> contents = new ArrayList<>();
+    for (Path file : files) {
+      try {
+        contents.add(new Content(ByteBuffer.wrap(Files.readAllBytes(file)), null));
+      } catch (IOException e) {
+        contents.add(new Content(ByteBuffer.allocate(0), e.getClass()));
       }
-      return contents;
-    } catch (IOException e) {
-      return List.of();
     }
+    return contents;
   }
 }

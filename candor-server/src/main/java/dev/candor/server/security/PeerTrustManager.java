@@ -43,7 +43,8 @@ final class PeerTrustManager implements X509TrustManager {
   private void checkChain(X509Certificate[] chain) throws CertificateException {
     // Without an authority, the delegate would throw an unchecked exception.
     if (authorities.isEmpty()) {
-      throw new CertificateException("security.ca_file has no trusted certificate left");
+      throw new CertificateException(
+          "no CA is trusted until security.ca_file and revoked_file are valid");
     }
     for (X509Certificate certificate : chain) {
       if (revoked.stream()

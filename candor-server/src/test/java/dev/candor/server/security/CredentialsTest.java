@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialsTest {
   @TempDir Path directory;
@@ -158,6 +160,33 @@ class CredentialsTest {
         assertThat(tryHandshake(stolen, own.getClientContext())).isFalse();
         assertThat(tryHandshake(own.getClientContext(), own.getClientContext())).isTrue();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableFileDoesNotHideARevocation(boolean isListUnreadable) throws IOException {
+    SSLContext stolen = authority.issueCredentials("stolen", Role.ORIGIN).getClientContext();
+    authority.issueFiles("origin", Role.ORIGIN, "host");
+    Path keyFile = authority.getFile("origin.key");
+    Path revokedFile = Files.writeString(directory.resolve("revoked.crt"), "");
+    try (Credentials own =
+        Credentials.load(
+            authority.getFile("origin.crt"), keyFile, authority.getFile("ca.crt"), revokedFile)) {
+      Path unreadable = isListUnreadable ? revokedFile : keyFile;
+      Files.delete(unreadable);
+      // Unlike a file mode, this also stops root.
+      Files.createDirectory(unreadable);
+      if (!isListUnreadable) {
+        await()
+            .pollDelay(Duration.ofSeconds(7))
+            .atMost(Duration.ofSeconds(60))
+            .until(() -> own.getProblem() != null);
+        Files.write(revokedFile, Files.readAllBytes(authority.getFile("stolen.crt")));
+      }
+      await().atMost(Duration.ofSeconds(30)).until(() -> own.getGeneration() > 1);
+
+      assertThat(tryHandshake(own.getClientContext(), stolen)).isFalse();
     }
   }
 
