@@ -32,15 +32,12 @@ final class StartupWait {
   private final ShardContext context;
   private final long minStartupWaitNanos;
 
-  /**
-   * The seeds, and then the origins. A query's ID is an index here, since a seed's address may be
-   * an alias of the edge's own.
-   */
+  /** A query's ID is an index here, since a seed's address may be an alias of the edge's own. */
   private final List<Address> peers = new ArrayList<>();
 
   private final BitSet pendingQueryIds = new BitSet();
   private final BitSet answeredShards = new BitSet();
-  private final int seedCount;
+  private final int[] seedIds;
   private boolean isRemembered = true;
   private boolean isSkipped;
   private long directoryChangeCount = -1;
@@ -52,10 +49,11 @@ final class StartupWait {
   StartupWait(ShardContext context, long minStartupWaitNanos) {
     this.context = context;
     this.minStartupWaitNanos = minStartupWaitNanos;
-    context.topology().seeds().stream().filter(seed -> findShard(seed) < 0).forEach(peers::add);
-    seedCount = peers.size();
-    pendingQueryIds.set(0, seedCount);
     followDirectory();
+    int originCount = peers.size();
+    context.topology().seeds().stream().filter(seed -> findShard(seed) < 0).forEach(peers::add);
+    seedIds = IntStream.range(originCount, peers.size()).toArray();
+    pendingQueryIds.set(originCount, peers.size());
   }
 
   void setEvidence(DirectoryEvidence evidence) {
@@ -76,7 +74,7 @@ final class StartupWait {
 
   void recordAnswer(int queryId) {
     pendingQueryIds.clear(queryId);
-    if (queryId >= seedCount && queryId < peers.size() && findShard(peers.get(queryId)) >= 0) {
+    if (queryId < peers.size() && findShard(peers.get(queryId)) >= 0) {
       answeredShards.set(findShard(peers.get(queryId)));
     }
   }
@@ -110,8 +108,8 @@ final class StartupWait {
 
   /** Queries every seed again if that is due, and lists those that may run but never answered. */
   List<Address> querySeeds(long nowNanos) {
-    queryPeers(IntStream.range(0, seedCount).toArray(), nowNanos);
-    return pendingQueryIds.get(0, seedCount).stream().mapToObj(peers::get).toList();
+    queryPeers(seedIds, nowNanos);
+    return IntStream.of(seedIds).filter(pendingQueryIds::get).mapToObj(peers::get).toList();
   }
 
   /** Adds the origins that an announcement has named since the last call. */
