@@ -61,6 +61,10 @@ final class PurgeService {
   private long nextPurgeNumber;
   private long scanNanos = Stamps.NONE;
   private long polledNanos = Stamps.NONE;
+
+  /** The first poll after the last jump of the clock. */
+  private long resumedNanos = Stamps.NONE;
+
   private boolean isLoading;
   private boolean isLoaded;
   private boolean isWriting;
@@ -77,9 +81,13 @@ final class PurgeService {
             records -> write(List.of(), records, _ -> {}, polledNanos));
   }
 
-  /** Returns the time at which the first unwritten purge is overdue, or an earlier one. */
-  long getStampLimitNanos() {
-    return stampLimitNanos;
+  /**
+   * Returns the time at which the first unwritten purge is overdue, or an earlier one. It is never
+   * one that a jump of the clock has skipped, which a peer would translate into the future.
+   */
+  long getStampLimitNanos(long nowNanos) {
+    long jumpEndNanos = nowNanos - polledNanos >= LeaseClock.JUMP_NANOS ? nowNanos : resumedNanos;
+    return stampLimitNanos < jumpEndNanos ? Stamps.NONE : stampLimitNanos;
   }
 
   void onMessage(Peer sender, PageMessage message, long nowNanos) {
@@ -96,6 +104,7 @@ final class PurgeService {
     long pauseNanos = polledNanos == Stamps.NONE ? 0 : nowNanos - polledNanos;
     polledNanos = nowNanos;
     if (pauseNanos >= LeaseClock.JUMP_NANOS) {
+      resumedNanos = nowNanos;
       intents.extendDeadlines(pauseNanos);
     }
     if (nowNanos >= scanNanos) {

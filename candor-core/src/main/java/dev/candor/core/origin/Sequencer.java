@@ -354,7 +354,8 @@ final class Sequencer {
   }
 
   private long getStampNanos(long nowNanos) {
-    long stampNanos = Math.min(authority.getStampNanos(nowNanos), purges.getStampLimitNanos());
+    long stampNanos =
+        Math.min(authority.getStampNanos(nowNanos), purges.getStampLimitNanos(nowNanos));
     return isTickOpen() ? Math.min(stampNanos, getStampLimitNanos(nowNanos)) : stampNanos;
   }
 

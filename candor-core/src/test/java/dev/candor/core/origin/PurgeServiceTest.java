@@ -84,6 +84,23 @@ class PurgeServiceTest {
     assertThat(countPurges(1_000)).isZero();
   }
 
+  /** An edge would translate such a stamp into an instant that follows the delta's creation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 200})
+  void noStampLiesInTheTimeThatAJumpOfTheClockSkipped(int delayMillis) {
+    sendIntent("/a", 7, Intent.Phase.BEGIN);
+    storage.isFull = true;
+    long lastNanosBeforeJump = nowNanos;
+    nowNanos += LeaseClock.JUMP_NANOS;
+    node.onMessage(EDGE, new PageMessage.Purge(1, OTHER_TAG_KEY, 0, null), nowNanos);
+    advanceMillis(delayMillis);
+
+    assertThat(node.getReader().getSeal().stampNanos()).isLessThanOrEqualTo(lastNanosBeforeJump);
+    storage.isFull = false;
+    advanceMillis(1_000);
+    assertThat(getStampAgeMillis()).isZero();
+  }
+
   @Test
   void endedIntentCausesNoPurgeAfterARestart() {
     sendIntent("/a", 7, Intent.Phase.BEGIN);
