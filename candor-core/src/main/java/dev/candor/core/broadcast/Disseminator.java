@@ -371,6 +371,7 @@ public final class Disseminator implements StateMachine {
       nextRenewalNanos =
           nowNanos + (isGateway() ? context.settings().renewNanos() : context.getRenewNanos());
       upstreams.renewSubscriptions(stripes, nowNanos);
+      receivers.reportShardsBelowFloor(nowNanos);
       stripes.getFirst().reportRenewal(renewalListener, nowNanos);
       reassembler.expireTransfers(nowNanos);
       aggregatedReassembler.expireTransfers(nowNanos);

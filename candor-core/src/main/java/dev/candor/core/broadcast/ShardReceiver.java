@@ -58,7 +58,14 @@ final class ShardReceiver {
         table.newChainShards.set(shard);
         upstream.scheduleAcknowledgement();
       }
-    } else if (nowNanos >= nextSeenPositionNanos) {
+    } else {
+      reportSeenPosition(nowNanos);
+    }
+  }
+
+  /** Sends the seen position and the highest tick to the shard's origins, at a limited rate. */
+  void reportSeenPosition(long nowNanos) {
+    if (nowNanos >= nextSeenPositionNanos) {
       nextSeenPositionNanos = nowNanos + Stamps.LEASE_NANOS / 2;
       context.sendToOrigins(
           shard,

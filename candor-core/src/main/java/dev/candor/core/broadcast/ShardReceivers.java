@@ -1,5 +1,6 @@
 package dev.candor.core.broadcast;
 
+import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
@@ -10,6 +11,9 @@ import java.util.BitSet;
  * That part is in arrays, so a frame or a round of maintenance loads no receiver.
  */
 final class ShardReceivers {
+  /** A shard that is no further below the floor soon reaches it by its own clock. */
+  private static final long MAX_TICKS_BELOW_FLOOR = 1_000;
+
   /** By shard, when the received tick or its stamp last advanced. */
   final long[] advancedNanos;
 
@@ -45,6 +49,21 @@ final class ShardReceivers {
 
   int size() {
     return receivers.length;
+  }
+
+  /**
+   * Makes the clock of each live shard that is far below the floor jump. Its subscribers may never
+   * have seen the ticks that raised this edge's floor.
+   */
+  void reportShardsBelowFloor(long nowNanos) {
+    DeltaSink sink = context.sink();
+    long minTick = sink.getFloor() - MAX_TICKS_BELOW_FLOOR;
+    for (int shard = 0; shard < receivers.length; shard++) {
+      if (sink.getReceivedTick(shard) < minTick
+          && Stamps.isFresh(sink.getStampNanos(shard), nowNanos)) {
+        receivers[shard].reportSeenPosition(nowNanos);
+      }
+    }
   }
 
   /**

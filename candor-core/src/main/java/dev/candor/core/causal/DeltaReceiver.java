@@ -28,6 +28,7 @@ public final class DeltaReceiver implements DeltaSink {
   /** Two ticks of a storm of 3 million keys a second. */
   private static final int MAX_QUICK_ID_COUNT = 65_536;
 
+  private final CausalState state;
   private final ShardHistory[] histories;
   private final DeltaApplier applier;
   private final UpdateQueue updates;
@@ -60,6 +61,7 @@ public final class DeltaReceiver implements DeltaSink {
       long maxGapMillis,
       long startNanos) {
     int shardCount = state.getShardCount();
+    this.state = state;
     this.updates = updates;
     this.maxGapMillis = maxGapMillis;
     this.startNanos = startNanos;
@@ -215,6 +217,11 @@ public final class DeltaReceiver implements DeltaSink {
   @Override
   public long getReceivedTick(int shard) {
     return receivedTicks[shard];
+  }
+
+  @Override
+  public long getFloor() {
+    return state.getFloor();
   }
 
   @Override

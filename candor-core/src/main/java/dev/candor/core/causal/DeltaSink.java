@@ -59,6 +59,9 @@ public interface DeltaSink {
   /** Returns the highest tick with no gap since the last join; 0 before the first. */
   long getReceivedTick(int shard);
 
+  /** Returns {@link CausalState#getFloor}. */
+  long getFloor();
+
   /** Returns the tick after which the {@link MissedTicks} start, or 0 if there are none. */
   long getMissedTick(int shard);
 
