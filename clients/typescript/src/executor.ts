@@ -131,7 +131,9 @@ export class Executor {
       // A node's own explanation says more than a later connection error.
       reportedFailure = failure.status !== 0 ? failure : (reportedFailure ?? failure);
       const backoffMs = computeBackoffMs(attemptCount, selector.nodes.length);
-      const isRetryable = isTransientStatus(failure.status) || isAwaitingFence(request, failure);
+      const isRetryable =
+        (isTransientStatus(failure.status) || isAwaitingFence(request, failure)) &&
+        !attempts?.isExhausted(failure.problemCause);
       if (!isRetryable || deadlineMs - performance.now() <= backoffMs + MAX_BACKOFF_MS) {
         throw isTransientStatus(reportedFailure.status)
           ? new UnavailableError(reportedFailure)

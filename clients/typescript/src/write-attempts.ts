@@ -7,20 +7,30 @@ const MAX_LEAD_TICKS = 2000;
 /** A shard remembers an `Idempotency-Key` for at least this many ticks. */
 const IDEMPOTENCY_TICKS = 120_000;
 
+/** A shard that cannot measure its downtime skips this many ticks, so no range may end later. */
+const MAX_EXTRAPOLATED_TICKS = 110_000;
+
+/** Leaves the answer to a probe 10 s of `MAX_EXTRAPOLATED_TICKS`. */
+const MAX_RANGE_MS = 100_000;
+
 /** Estimates a shard's tick from its answers, without the wall clock. Ticks stay below 2^53. */
 export class TickEstimate {
   #offsetTicks = 0;
-  #expiryMs = -Infinity;
+  #recordedMs = -Infinity;
 
   /** Takes a tick that the shard reached after `earliestMs`, and by now. */
   recordTick(tick: number, earliestMs = performance.now()): void {
     const nowMs = performance.now();
     this.#offsetTicks = Math.min(Math.max(this.#offsetTicks, tick - nowMs), tick - earliestMs);
-    this.#expiryMs = nowMs + MAX_ESTIMATE_AGE_MS;
+    this.#recordedMs = nowMs;
   }
 
-  get isConfirmed(): boolean {
-    return performance.now() < this.#expiryMs;
+  /** Returns whether a recent answer supports a range that ends at `endMs`. */
+  isConfirmedUntil(endMs: number): boolean {
+    return (
+      performance.now() - this.#recordedMs < MAX_ESTIMATE_AGE_MS &&
+      endMs - this.#recordedMs <= MAX_EXTRAPOLATED_TICKS
+    );
   }
 
   getTick(timeMs: number): number {
@@ -52,7 +62,8 @@ export class WriteAttempts {
 
   /** Returns the header fields of an attempt that expires at `expiryMs`. */
   startAttempt(estimate: TickEstimate, expiryMs: number): Record<string, string> {
-    this.isProbe = !estimate.isConfirmed;
+    const endMs = Math.min(expiryMs, performance.now() + MAX_RANGE_MS);
+    this.isProbe = !estimate.isConfirmedUntil(endMs);
     this.#attemptTicks = this.isProbe
       ? { min: 1, max: 0 }
       : {
@@ -60,7 +71,7 @@ export class WriteAttempts {
             this.#allowedTicks.min,
             estimate.getTick(performance.now()) - MAX_LEAD_TICKS,
           ),
-          max: Math.min(this.#allowedTicks.max, estimate.getTick(expiryMs)),
+          max: Math.min(this.#allowedTicks.max, estimate.getTick(endMs)),
         };
     return {
       "Idempotency-Key": this.#idempotencyKey,
@@ -70,6 +81,14 @@ export class WriteAttempts {
 
   get canTakeEffect(): boolean {
     return this.#attemptTicks.min <= this.#attemptTicks.max;
+  }
+
+  /**
+   * Returns whether the last attempt followed all allowed ticks, and its `problemCause` shows that
+   * the shard has no result of an earlier one.
+   */
+  isExhausted(problemCause: string): boolean {
+    return this.#attemptTicks.min > this.#allowedTicks.max && problemCause === "write_expired";
   }
 
   /** Records that the last attempt may have taken effect, or may still do so. */

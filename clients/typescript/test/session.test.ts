@@ -65,6 +65,37 @@ test("a write follows a redirect with its token, and repeats with one idempotenc
   assert.equal(attempts[0]?.["idempotency-key"], attempts[1]?.["idempotency-key"]);
 });
 
+test("an attempt with a long timeout can be repeated at once", async (context) => {
+  const ranges: number[][] = [];
+  const origin = await startNode(
+    context,
+    createOrigin((request, response) => {
+      const count = ranges.push(String(request.headers["candor-ticks"]).split("-").map(Number));
+      response.writeHead(count === 1 ? 504 : 204, { "Candor-Version": `0:${Date.now()}:0` }).end();
+    }),
+  );
+  await new CandorClient({ origins: [origin], timeoutMs: 600_000, attemptTimeoutMs: 600_000 })
+    .openSession()
+    .put("/a", "1");
+  const [firstMin = NaN, firstMax = NaN, secondMin = NaN, secondMax = NaN] = ranges.flat();
+  assert.ok(firstMax < firstMin + 120_000);
+  assert.ok(secondMin < firstMin + 30_000 && secondMin < secondMax);
+});
+
+test("a call ends once no further attempt can take effect", async (context) => {
+  let attemptCount = 0;
+  const origin = await startNode(
+    context,
+    createOrigin((_, response) => {
+      attemptCount++;
+      sendProblem(response, 503, "write_expired", { "Candor-Tick": Date.now() + 900_000 });
+    }),
+  );
+  const session = new CandorClient({ origins: [origin] }).openSession();
+  await assert.rejects(session.put("/a", "1"), OutcomeUnknownError);
+  assert.equal(attemptCount, 2);
+});
+
 test("the write after an unknown outcome is ordered after every attempt of that one", async (context) => {
   const lostMaxTicks: number[] = [];
   let next: IncomingHttpHeaders = {};

@@ -148,6 +148,7 @@ final class RequestExecutor {
         }
         long backoffMillis = computeBackoffMillis(attemptCount, selector.getNodeCount());
         if (!(isTransient(failure) || isAwaitingFence(request, failure))
+            || (attempts != null && attempts.isExhausted(failure))
             || retryLimit.isReached(failure, ambiguousFailure != null)
             || deadlineNanos - System.nanoTime()
                 <= TimeUnit.MILLISECONDS.toNanos(backoffMillis + MAX_BACKOFF_MILLIS)) {

@@ -30,6 +30,12 @@ final class TickEstimate {
     return nowNanos - expiryNanos < 0;
   }
 
+  /** Returns whether {@link #getTick} is within {@link TickRange#MAX_EXTRAPOLATED_TICKS}. */
+  synchronized boolean canExtrapolateTo(long timeNanos) {
+    return timeNanos - (expiryNanos - MAX_AGE_NANOS)
+        <= TimeUnit.MILLISECONDS.toNanos(TickRange.MAX_EXTRAPOLATED_TICKS);
+  }
+
   synchronized long getTick(long timeNanos) {
     return offsetTicks + TimeUnit.NANOSECONDS.toMillis(timeNanos);
   }

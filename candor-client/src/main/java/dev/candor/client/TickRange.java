@@ -19,6 +19,13 @@ public record TickRange(long minTick, long maxTick) {
   /** A shard remembers an {@code Idempotency-Key} for at least this many ticks and milliseconds. */
   public static final long IDEMPOTENCY_TICKS = 120_000;
 
+  /**
+   * No client's range ends further above a tick that the shard has reported. A shard that cannot
+   * measure its downtime skips this many ticks, which leaves a write the rest of {@link
+   * #IDEMPOTENCY_TICKS} for another attempt.
+   */
+  public static final long MAX_EXTRAPOLATED_TICKS = 110_000;
+
   public static final TickRange ALL = new TickRange(0, 999_999_999_999_999_999L);
   static final TickRange EMPTY = new TickRange(1, 0);
 

@@ -21,6 +21,9 @@ final class WriteAttempts {
   /** How far the estimate may be ahead of the shard before the shard corrects it. */
   private static final long MAX_LEAD_TICKS = 2_000;
 
+  /** Leaves the answer to a probe 10 s of {@link TickRange#MAX_EXTRAPOLATED_TICKS}. */
+  private static final long MAX_RANGE_NANOS = TimeUnit.SECONDS.toNanos(100);
+
   private static final int MAX_PROBE_BYTES = 4 << 10;
 
   private final String generatedKey = UUID.randomUUID().toString();
@@ -45,10 +48,11 @@ final class WriteAttempts {
 
   Request createAttempt(Request request, TickEstimate estimate, long timeoutNanos) {
     long nowNanos = System.nanoTime();
-    isProbe = !estimate.isConfirmed(nowNanos);
+    long rangeNanos = Math.min(timeoutNanos, MAX_RANGE_NANOS);
+    isProbe = !estimate.isConfirmed(nowNanos) || !estimate.canExtrapolateTo(nowNanos + rangeNanos);
     // An estimate from after a suspend must not be combined with a deadline from before it.
     long offsetTicks = estimate.getTick(0);
-    long expiryNanos = nowNanos + Math.min(timeoutNanos, deadlineNanos.getAsLong() - nowNanos);
+    long expiryNanos = nowNanos + Math.min(rangeNanos, deadlineNanos.getAsLong() - nowNanos);
     long expiryTick = offsetTicks + TimeUnit.NANOSECONDS.toMillis(expiryNanos);
     attemptTicks =
         isProbe
@@ -82,6 +86,16 @@ final class WriteAttempts {
   /** Returns whether the range of the last attempt has any tick. */
   boolean canTakeEffect() {
     return !attemptTicks.isEmpty();
+  }
+
+  /**
+   * Returns whether the last attempt followed all allowed ticks, and its {@code failure} shows that
+   * the shard has no result of an earlier one.
+   */
+  boolean isExhausted(CandorException failure) {
+    return !isProbe
+        && attemptTicks.minTick() > allowedTicks.maxTick()
+        && failure.getProblemCause().equals("write_expired");
   }
 
   /** Records that the last attempt may have taken effect, or may still do so. */

@@ -40,6 +40,19 @@ class ShardClientTest {
   }
 
   @Test
+  void longAttemptDoesNotExtrapolateAnOldTick() {
+    TickEstimate estimate = new TickEstimate();
+    estimate.recordTick(60_000, System.nanoTime() - TimeUnit.SECONDS.toNanos(20));
+    long timeoutNanos = TimeUnit.MINUTES.toNanos(10);
+    WriteAttempts attempts =
+        new WriteAttempts(null, TickRange.ALL, () -> System.nanoTime() + timeoutNanos);
+
+    attempts.createAttempt(Request.createBatch(""), estimate, timeoutNanos);
+
+    assertThat(attempts.isProbe()).isTrue();
+  }
+
+  @Test
   void attemptAfterASuspendHasNoFutureTick() {
     TickEstimate estimate = new TickEstimate();
     AtomicLong deadlineNanos = new AtomicLong(System.nanoTime() + TimeUnit.SECONDS.toNanos(4));

@@ -81,6 +81,31 @@ class UnknownOutcomeTest {
   }
 
   @Test
+  void attemptWithALongTimeoutCanBeRepeatedAtOnce() {
+    node.addAnswer(504, "").addVersion(204, "0:40000:0");
+    Duration timeout = Duration.ofMinutes(10);
+    try (CandorClient other = configureClient().timeout(timeout).attemptTimeout(timeout).build()) {
+      other.openSession().put("/a", "x");
+    }
+
+    TickRange first = TickRange.parse(getHeader(0, "Candor-Ticks"));
+    TickRange second = TickRange.parse(getHeader(1, "Candor-Ticks"));
+    assertThat(second.minTick()).isLessThan(first.minTick() + 30_000).isLessThan(second.maxTick());
+    assertThat(first.maxTick()).isLessThan(first.minTick() + TickRange.IDEMPOTENCY_TICKS);
+  }
+
+  @Test
+  void callEndsOnceNoFurtherAttemptCanTakeEffect() {
+    node.addAnswer(504, "")
+        .addAnswer(503, "{\"cause\":\"write_expired\"}", "Candor-Tick", "900000");
+
+    assertThatThrownBy(() -> session.put("/a", "x")).isInstanceOf(OutcomeUnknownException.class);
+
+    // The last attempt has an empty range, and could only have got the first one's result.
+    assertThat(node.requests).hasSize(3);
+  }
+
+  @Test
   void failureOfTheTokenSupplierDoesNotHideAnUnansweredAttempt() {
     node.addAnswer(504, "");
     var failure = new IllegalStateException("the token service is unreachable");
