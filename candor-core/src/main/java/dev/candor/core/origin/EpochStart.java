@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.client.TickRange;
 import dev.candor.core.causal.ColdStart;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
@@ -58,7 +59,9 @@ record EpochStart(
     byte[] storedChain = view.get(StoreKeys.forEpochChain());
     // The clock keeps the jumps of accepted losses, so that ticks still count the downtime.
     long clockTick = EpochChain.addLossJumps(plan.clockTick, metadata.ceilingTick);
-    long startTick = clock.getTickAbove(Math.max(clockTick - 1, metadata.ceilingTick));
+    long skippedTicks = clock.isDowntimeUnknown() ? TickRange.MAX_EXTRAPOLATED_TICKS : 0;
+    long startTick =
+        clock.getTickAbove(Math.max(clockTick - 1, metadata.ceilingTick + skippedTicks));
     long incarnation = 1;
     List<EpochChain.Link> links = new ArrayList<>();
     List<ColdStart> coldStarts = new ArrayList<>();

@@ -88,6 +88,8 @@ final class Leadership {
     }
     if (opened instanceof Opened(EpochStart start, StoreSnapshot snapshot)) {
       opened = null;
+      // The stored ceiling now covers the downtime.
+      context.clock().setDowntimeUnknown(false);
       chain = start.chain();
       metadata = start.metadata();
       checkPeerPositions(nowNanos);

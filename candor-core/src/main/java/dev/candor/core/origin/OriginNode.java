@@ -13,6 +13,7 @@ import dev.candor.core.fill.PushPolicy;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.ShardReader.Lookup;
 import dev.candor.core.fill.ShardReader.Seal;
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.ForwardedMessage;
@@ -160,6 +161,29 @@ public final class OriginNode implements StateMachine {
       context.clock().advanceTo(position.tick(), nowNanos);
       peerPositions.add(witnessName, position);
     }
+  }
+
+  /** Makes the ticks count a whole suspend; see {@link LeaseClock#getUncountedNanos}. */
+  public void setUncountedNanosSource(LongSupplier source) {
+    context.clock().setUncountedNanosSource(source);
+  }
+
+  /** Takes the tick that an earlier run's clock would show now. Must precede the first poll. */
+  public void resumeClock(long tick, long nowNanos) {
+    context.clock().advanceTo(tick, nowNanos);
+  }
+
+  /**
+   * Makes the first epoch skip every tick that a client can have extrapolated, unless a serving
+   * replica reports its tick before. Must precede the first poll.
+   */
+  public void recordUnknownDowntime() {
+    context.clock().setDowntimeUnknown(true);
+  }
+
+  /** Returns the tick for a later {@link #resumeClock}, or 0 while the downtime is unknown. */
+  public long getClockTick(long nowNanos) {
+    return context.clock().isDowntimeUnknown() ? 0 : context.clock().getTick(nowNanos);
   }
 
   /** Returns whether the origins that a restored or adopted directory replaces still serve. */
@@ -419,6 +443,7 @@ public final class OriginNode implements StateMachine {
       if (report.shard() == settings.shard() && report.queryNanos() <= nowNanos) {
         leaderProbe.recordServing(report.queryNanos());
         startupWait.skipQueries();
+        context.clock().setDowntimeUnknown(false);
       }
       if (sequencer != null) {
         sequencer.getDependencies().onReport(report, nowNanos);

@@ -60,6 +60,7 @@ public final class OriginServer implements ManagedNode {
   private final StoreBootstrap bootstrap;
   private final AnnouncementFile announcements;
   private final SeenPositionFile seenPositions;
+  private final ClockOffsetFile clockOffsets;
   private final AdmissionGate admissionGate;
   private final PlacementGate placementGate;
   private final FollowerSettingsCheck settingsCheck;
@@ -105,6 +106,7 @@ public final class OriginServer implements ManagedNode {
     node.setAcceptedLossIds(store::getAcceptedLossId);
     node.setHistory(bootstrap.getIdentity()::getHistoryId, loadHostMemory(context));
     seenPositions = resources.push(new SeenPositionFile(directory, context, node));
+    clockOffsets = resources.push(new ClockOffsetFile(directory, context, node));
     node.setWitnessCheck(
         shard -> bootstrap.getIdentity().hasHistory() && !seenPositions.hasForgotten(shard));
 
@@ -258,6 +260,7 @@ public final class OriginServer implements ManagedNode {
             .or(store::findHistoryConflict)
             .orElse(problem);
     problem = problem == null ? seenPositions.findProblem() : problem;
+    problem = problem == null ? clockOffsets.findProblem() : problem;
     problem = problem == null ? announcements.findProblem() : problem;
     details.put("cluster_id", clusterId.text());
     details.put("history_id", "%016x".formatted(bootstrap.getIdentity().getHistoryId()));

@@ -14,30 +14,20 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Stores the positions of the other shards that this origin has seen, so that it still reveals
  * their old disks after every node has restarted. The file is no part of a backup.
  */
 final class SeenPositionFile implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SeenPositionFile.class);
-  private static final long SAVE_INTERVAL_MILLIS = 1_000;
-
   private final PeerStateFile file;
   private final int ownShard;
   private final ClusterId clusterId;
   private final OriginNode node;
   private final MeshTransport transport;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("seen-positions").daemon().factory());
+  private final PeriodicSaver saver;
   private List<Lineage> savedLineages;
   private volatile boolean isDamaged;
 
@@ -62,9 +52,7 @@ final class SeenPositionFile implements AutoCloseable {
           "is damaged, so this origin cannot confirm another shard's directory until it has seen that shard serve. To do without its positions, delete the file and restart");
     }
     savedLineages = listLineages(node.listSeenPositions());
-    var _ =
-        thread.scheduleWithFixedDelay(
-            this::savePositions, SAVE_INTERVAL_MILLIS, SAVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    saver = new PeriodicSaver(DataDirectory.SEEN_POSITIONS_FILE, this::savePositions);
   }
 
   /** Returns whether damage has removed the position of {@code shard}. Runs on the mesh thread. */
@@ -78,36 +66,25 @@ final class SeenPositionFile implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.shutdownNow();
-    try {
-      var _ = thread.awaitTermination(SAVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    saver.close();
   }
 
-  private void savePositions() {
-    try {
-      List<Position> positions = transport.submit(_ -> node.listSeenPositions()).get();
-      // A damaged file stays until it can be replaced whole, so that a restart finds it again.
-      boolean isDue =
-          isDamaged
-              ? IntStream.range(0, positions.size())
-                  .allMatch(shard -> shard == ownShard || positions.get(shard).isKnown())
-              : !listLineages(positions).equals(savedLineages);
-      if (isDue) {
-        WireWriter writer = new WireWriter();
-        writer.writeList(positions, Position::encode);
-        String content = HexFormat.of().formatHex(writer.toByteArray());
-        if (file.writeText(computeChecksum(content) + "\n" + content + "\n")) {
-          savedLineages = listLineages(positions);
-          isDamaged = false;
-        }
+  private void savePositions() throws InterruptedException, ExecutionException {
+    List<Position> positions = transport.submit(_ -> node.listSeenPositions()).get();
+    // A damaged file stays until it can be replaced whole, so that a restart finds it again.
+    boolean isDue =
+        isDamaged
+            ? IntStream.range(0, positions.size())
+                .allMatch(shard -> shard == ownShard || positions.get(shard).isKnown())
+            : !listLineages(positions).equals(savedLineages);
+    if (isDue) {
+      WireWriter writer = new WireWriter();
+      writer.writeList(positions, Position::encode);
+      String content = HexFormat.of().formatHex(writer.toByteArray());
+      if (file.writeText(computeChecksum(content) + "\n" + content + "\n")) {
+        savedLineages = listLineages(positions);
+        isDamaged = false;
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } catch (ExecutionException | RuntimeException e) {
-      LOGGER.debug("The transport has stopped, and reports no positions", e);
     }
   }
 

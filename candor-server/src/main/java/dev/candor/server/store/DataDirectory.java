@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataDirectory implements AutoCloseable {
   public static final String IDENTITY_FILE = "shard.properties";
   public static final String SEEN_POSITIONS_FILE = "seen-positions";
+  public static final String CLOCK_OFFSETS_FILE = "clock-offsets";
   public static final String STORE_DIRECTORY = "store";
   public static final String RAFT_DIRECTORY = "raft";
   public static final String DISCARDED_RAFT_DIRECTORY = "raft.tmp";
