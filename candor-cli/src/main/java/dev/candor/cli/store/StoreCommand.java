@@ -153,14 +153,18 @@ public final class StoreCommand {
 
   @Command(
       name = "accept-loss",
-      description = "Let an origin serve although its store lacks writes that edges have seen.")
+      description =
+          "Let an origin serve although its store or database lacks writes that edges have seen.")
   void acceptLoss(@Mixin TargetOptions target) throws IOException, InterruptedException {
     URI url = resolveOrigin(target).resolve(StoreAdmin.ACCEPT_LOSS_PATH);
     JsonNode result =
         new AdminClient(target)
             .sendRequest(HttpRequest.newBuilder(url).POST(HttpRequest.BodyPublishers.noBody()));
-    target.printResult(
-        result, "Shard " + result.path("shard") + " serves its store as a new incarnation.");
+    String outcome =
+        result.path("needs_snapshot").asBoolean()
+            ? " serves its database's rows after a snapshot."
+            : " serves its store as a new incarnation.";
+    target.printResult(result, "Shard " + result.path("shard") + outcome);
   }
 
   /** Of a local cluster's replicas it takes the leader, which alone can accept some losses. */

@@ -151,6 +151,7 @@ record PostgresCluster(LocalCluster nodes) implements AutoCloseable {
     assertThat(nodes.getMetric(leader, "candor_origin_state", "rolled_back")).isOne();
     Candor.Result result = Candor.run("store", "accept-loss", "--url", leader.adminUrl());
     assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.stdout()).contains("after a snapshot");
   }
 
   /** Sums {@code candor_postgres_NAME_total} over the running replicas of shard 0. */

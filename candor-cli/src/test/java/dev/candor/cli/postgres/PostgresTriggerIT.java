@@ -116,6 +116,16 @@ class PostgresTriggerIT {
   }
 
   @Test
+  void emptyPartitionThatIsAttachedAndWrittenAfterAnotherTransactionNeedsNoCopy() throws Exception {
+    executeUnobserved(
+        "CREATE TABLE trades_$ID (LIKE trades INCLUDING ALL); UPDATE prices SET value = value",
+        "ALTER TABLE trades ATTACH PARTITION trades_$ID FOR VALUES IN ($ID)",
+        "INSERT INTO trades VALUES ($ID, 'new')");
+    assertRow("trades", id);
+    assertThat(readNewLog()).doesNotContain("needs a copy");
+  }
+
+  @Test
   void partitionsAreFollowed() throws Exception {
     for (String statement :
         List.of(

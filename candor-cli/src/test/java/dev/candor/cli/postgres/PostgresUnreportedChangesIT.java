@@ -22,7 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PostgresUnreportedChangesIT {
   private static final List<String> PLAIN_TABLES = List.of("flags", "fees", "rewritten", "merged");
   private static final List<String> PARTITIONED_TABLES =
-      List.of("part_fees", "filtered", "refiltered", "attached", "attached_earlier", "transient");
+      List.of("part_fees", "filtered", "refiltered", "attached", "transient");
 
   private static PostgresServer server;
   private static TestDatabase database;
@@ -122,7 +122,6 @@ class PostgresUnreportedChangesIT {
       quoteCharacter = '"',
       value = {
         "attached | 2 | ALTER TABLE attached ATTACH PARTITION attached_2 FOR VALUES IN (2)",
-        "attached_earlier | 2 | BEGIN; ALTER TABLE attached_earlier ATTACH PARTITION attached_earlier_2 FOR VALUES IN (2); COMMIT",
         "rewritten | 1 | ALTER TABLE rewritten ALTER value TYPE text USING 'loaded'"
       })
   void transactionNeverAppearsWithoutDdlThatBypassedTheEventTriggers(

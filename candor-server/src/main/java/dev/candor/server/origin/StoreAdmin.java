@@ -112,7 +112,8 @@ public final class StoreAdmin implements AutoCloseable {
     LOGGER.warn(
         "An operator accepted the loss of commits in the database of shard {}",
         localShard.getShard());
-    return Responses.createJson(HttpResponseStatus.OK, Map.of("shard", localShard.getShard()));
+    return Responses.createJson(
+        HttpResponseStatus.OK, Map.of("shard", localShard.getShard(), "needs_snapshot", true));
   }
 
   private FullHttpResponse tryAcceptLoss() {

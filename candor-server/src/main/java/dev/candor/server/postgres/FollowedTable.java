@@ -3,7 +3,6 @@ package dev.candor.server.postgres;
 import dev.candor.core.origin.Truncation;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
-import dev.candor.server.postgres.catalog.Catalog;
 import dev.candor.server.postgres.catalog.CatalogProbe;
 import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.DdlTrigger;
@@ -285,7 +284,7 @@ final class FollowedTable {
   void endChanges(TransactionBuffer transaction) {
     try {
       if (unconfirmed != null) {
-        unconfirmed.requireMessagesThrough(transaction.getXid());
+        unconfirmed.requireMessagesOf(transaction.getXid());
       }
     } catch (SourceException.CopyRequired e) {
       withholdTable(e, transaction);
@@ -468,10 +467,6 @@ final class FollowedTable {
         table.listPartitionsAbove(old.partitions().maxOid()).forEach(ddl::expectMessage);
       }
       added.forEach(ddl::addPartition);
-      if (!added.stream().allMatch(partition -> partition.storage().isCreatedAsPartition())
-          && Catalog.mayHaveRows(connection, added)) {
-        added.forEach(ddl::recordLoaded);
-      }
       ddl.recordPrevious(previous);
       unconfirmed = ddl;
       setMapper(

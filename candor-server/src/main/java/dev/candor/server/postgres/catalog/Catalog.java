@@ -13,15 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.Oid;
 
-/**
- * Reads {@link TableSchema}s from the system catalogs, without a lock on an application's table.
- */
+/** Reads {@link TableSchema}s from the system catalogs. No query locks an application's table. */
 public final class Catalog {
   /** Stands for an expression among a table's partition columns. */
   static final String EXPRESSION = "";
 
   private static final long FIRST_USER_OID = 16_384;
-  private static final String LOCK_TIMEOUT_STATE = "55P03";
 
   /** {@code to_regclass} fails without USAGE on the schema that a name has. */
   private static final String TABLE_OID =
@@ -199,27 +196,6 @@ public final class Catalog {
             PUBLICATION_QUERY, publication.database().getPublicationName(), oid, relationOids),
         hasTextKey && connection.getRowEncoding().isAmbiguous(),
         DdlTrigger.queryState(connection));
-  }
-
-  /**
-   * Returns whether one of {@code relations} has a block, or is locked so that this is unknown.
-   * {@code connection} has an open transaction.
-   */
-  public static boolean mayHaveRows(SqlConnection connection, List<TableSchema.Relation> relations)
-      throws SQLException {
-    connection.execute("SAVEPOINT size; SET LOCAL lock_timeout = '5ms'");
-    try {
-      return connection.queryBoolean(
-          "SELECT pg_relation_size(oid) IS DISTINCT FROM 0 FROM unnest(?::oid[]) oid",
-          (Object) relations.stream().mapToLong(TableSchema.Relation::oid).toArray());
-    } catch (SQLException e) {
-      if (LOCK_TIMEOUT_STATE.equals(e.getSQLState())) {
-        return true;
-      }
-      throw e;
-    } finally {
-      connection.execute("ROLLBACK TO size");
-    }
   }
 
   private static TableSchema.Relation readRelation(ResultSet row) throws SQLException {

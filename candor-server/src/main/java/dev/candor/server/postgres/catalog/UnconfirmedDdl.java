@@ -29,9 +29,6 @@ public final class UnconfirmedDdl {
   /** The relations that were attached or got a new file, for which no message has arrived. */
   private final Map<Long, TableSchema.Storage> unexplainedByOid = new HashMap<>();
 
-  /** The partitions that may have had rows when they were attached. */
-  private final Set<Long> loadedOids = new HashSet<>();
-
   /** Whether a served column may have been a generated one since the last confirmation. */
   private boolean mayHaveBeenGenerated;
 
@@ -40,23 +37,14 @@ public final class UnconfirmedDdl {
     mayHaveBeenGenerated |= previous == null || hasGeneratedColumn(previous);
   }
 
-  public void recordLoaded(TableSchema.Relation partition) {
-    loadedOids.add(partition.oid());
-  }
-
-  /**
-   * Called at the end of an application's transaction, which must not appear without the DDL that
-   * it contains or follows. The position of DDL without a message is unknown, unless it is {@code
-   * xid}.
-   */
-  public void requireMessagesThrough(int xid) {
-    unexplainedByOid.forEach(
-        (oid, storage) -> {
-          if ((int) storage.xmin() == xid || loadedOids.contains(oid)) {
-            throw new SourceException.CopyRequired(
-                "a transaction may follow an attachment or a rewrite that has no message of the event trigger");
-          }
-        });
+  /** Called at the end of the transaction {@code xid}, which must not appear without its DDL. */
+  public void requireMessagesOf(int xid) {
+    for (TableSchema.Storage storage : unexplainedByOid.values()) {
+      if ((int) storage.xmin() == xid || (int) storage.attachXmin() == xid) {
+        throw new SourceException.CopyRequired(
+            "a transaction attached or rewrote a relation without a message of the event trigger");
+      }
+    }
   }
 
   /** Records {@code partition} as attached at an unknown position. */
