@@ -173,6 +173,15 @@ final class FailureDetector {
     return !links.isEmpty();
   }
 
+  /** Returns how long ago an isolated edge's last neighbor exceeded the usual timeout; else 0. */
+  long getIsolationNanos() {
+    int roundCount = Integer.MAX_VALUE;
+    for (Link link : links.values()) {
+      roundCount = Math.min(roundCount, link.unansweredRoundCount);
+    }
+    return isIsolated() ? (roundCount - SUSPECT_AFTER_ROUNDS) * ROUND_NANOS : 0;
+  }
+
   /** Restarts the timeout of a neighbor that has announced itself again. */
   void resetTimeout(Address neighbor) {
     links.remove(neighbor);

@@ -185,6 +185,11 @@ public final class Membership implements StateMachine, MemberView {
             : 0);
   }
 
+  @Override
+  public long getIsolationNanos() {
+    return detector.getIsolationNanos();
+  }
+
   /** Lists the live members that have yet to refute a suspicion. */
   public List<Address> listSuspected() {
     return updater.listSuspected();

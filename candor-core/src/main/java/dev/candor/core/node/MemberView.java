@@ -49,6 +49,11 @@ public interface MemberView {
     return 0;
   }
 
+  /** Returns for how long this edge has suspected every member, because no neighbor answers. */
+  default long getIsolationNanos() {
+    return 0;
+  }
+
   /** Returns whether this edge has a peer's view, or has found no peer through any seed. */
   default boolean isJoined() {
     return true;

@@ -297,7 +297,8 @@ final class FailureDetector {
    */
   private boolean hasFailedForLong(Peer peer, PeerRecord record) {
     return record.getUnreachedNanos(runningNanos) >= PeerRecord.RECEIPT_TIMEOUT_NANOS
-        && members.getSuspicionNanos(peer.address()) >= PeerRecord.ONE_WAY_TIMEOUT_NANOS;
+        && Math.max(members.getSuspicionNanos(peer.address()), members.getIsolationNanos())
+            >= PeerRecord.ONE_WAY_TIMEOUT_NANOS;
   }
 
   /** Uses the timeout after which the leader deposes a silent owner. */
