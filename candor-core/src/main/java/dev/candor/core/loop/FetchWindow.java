@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>There is no limit until {@link #MIN_LIMIT} fetches are overdue. Further reads then wait here,
  * where they cost nothing and have no tick that could go stale. The limit is {@link #GAIN} times
  * the fetches that would be outstanding if none took longer than its target, so it grows while
- * answers are timely, however long the path is.
+ * answers are timely, however long the path is. A few overdue fetches among many timely answers
+ * wait for something of their own, such as a paused former owner, and do not count.
  *
  * <p>If answers arrive, and yet the limit does not grow and a long queue does not shrink, its reads
  * are refused after {@link #SHEDDING_WAIT_NANOS}, for as long as most answers are late. A refusal
@@ -33,9 +34,26 @@ final class FetchWindow {
 
   private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** This many timely answers exempt one overdue fetch. */
+  private static final int ANSWERS_PER_EXEMPTION = 4;
+
+  /** Bounds the further fetches that a holder gets once it is late for all. */
+  private static final int MAX_CREDIT_COUNT = 256 * ANSWERS_PER_EXEMPTION;
+
+  /** How a fetch in progress counts. */
+  enum FetchState {
+    TIMELY,
+    OVERDUE,
+    EXEMPT
+  }
+
   private final ArrayDeque<LoopRead> queue = new ArrayDeque<>(0);
   private int outstandingCount;
   private int overdueCount;
+
+  /** The timely answers that have not exempted a fetch yet. */
+  private int creditCount;
+
   private double timelyCount;
   private long periodStartNanos = Stamps.NONE;
   private long timelyNanos;
@@ -93,13 +111,20 @@ final class FetchWindow {
     return outstandingCount++ < 2 * MIN_LIMIT;
   }
 
-  void recordOverdue() {
+  /** Returns the new state of a fetch that has exceeded its target. */
+  FetchState recordOverdue() {
+    if (creditCount >= ANSWERS_PER_EXEMPTION) {
+      creditCount -= ANSWERS_PER_EXEMPTION;
+      outstandingCount--;
+      return FetchState.EXEMPT;
+    }
     overdueCount++;
+    return FetchState.OVERDUE;
   }
 
-  void recordEnd(boolean wasOverdue) {
-    outstandingCount--;
-    overdueCount -= wasOverdue ? 1 : 0;
+  void recordEnd(FetchState state) {
+    outstandingCount -= state == FetchState.EXEMPT ? 0 : 1;
+    overdueCount -= state == FetchState.OVERDUE ? 1 : 0;
   }
 
   void recordAnswer(long durationNanos, boolean measuresPath, long leaseAgeNanos, long nowNanos) {
@@ -109,7 +134,9 @@ final class FetchWindow {
     }
     long targetNanos = computeTargetNanos(leaseAgeNanos);
     timelyNanos += Math.min(durationNanos, targetNanos);
-    lateSurplusCount += durationNanos > targetNanos ? 1 : -1;
+    boolean isLate = durationNanos > targetNanos;
+    lateSurplusCount += isLate ? 1 : -1;
+    creditCount = Math.min(creditCount + (isLate ? 0 : 1), MAX_CREDIT_COUNT);
     if (nowNanos - periodStartNanos < PERIOD_NANOS) {
       return;
     }

@@ -6,6 +6,7 @@ import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Report;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.lease.Stamps;
+import dev.candor.core.loop.FetchWindow.FetchState;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -69,7 +70,7 @@ final class LoopFetches {
     boolean isOnControl;
     boolean countsAsLate;
     boolean measuresPath;
-    boolean isOverdue;
+    FetchState state = FetchState.TIMELY;
     boolean isEnded;
 
     Fetch(ReadInput input, long startNanos) {
@@ -241,12 +242,11 @@ final class LoopFetches {
 
   private void checkFetch(Fetch fetch, long nowNanos) {
     FetchWindow window = getWindow(fetch.input.shard);
-    if (!fetch.isOverdue
+    if (fetch.state == FetchState.TIMELY
         && !fetch.isEnded
         && nowNanos - fetch.startNanos
             > window.computeTargetNanos(fetch.input.stream.getLeaseAgeNanos(nowNanos))) {
-      fetch.isOverdue = true;
-      window.recordOverdue();
+      fetch.state = window.recordOverdue();
     }
     boolean isAwaited = false;
     for (ReadInput input = fetch.input; input != null && !fetch.isEnded; input = input.nextWaiter) {
@@ -340,7 +340,7 @@ final class LoopFetches {
     fetch.isEnded = true;
     lateCounts[fetch.input.shard] -= fetch.countsAsLate ? 1 : 0;
     FetchWindow window = getWindow(fetch.input.shard);
-    window.recordEnd(fetch.isOverdue);
+    window.recordEnd(fetch.state);
     if (stored != null) {
       window.recordAnswer(
           nowNanos - fetch.startNanos,
