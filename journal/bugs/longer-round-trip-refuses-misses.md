@@ -12,11 +12,12 @@ The slow increase then took about 4 s more. A burst of loss ended the same way, 
 - Once the rate is below what arrives, a queue must drain. The rate is held while the round trip stays within 25 ms. After two such intervals that round trip is the new base, and the former rate returns. The backlog of that experiment stays below the 450 ms at which misses are refused.
 - If congestion ends with the rate under 64% of what the path carried before, the former rate returns at once. On a link that has become narrower, that floods it once more.
 - A log that sends under half of the minimum rate is not lowered.
+- The first interval with loss at most halves the rate. In one of 540 simulated seeds, the rate of an idle log fell to its minimum at the start of a burst, probably because a grant overtook its segments (`RateControllerTest`).
 - A rate of which the log uses under half doubles in each interval, from the third without congestion. From the first, a log beside a TCP flow had a p99 delay of 935 ms.
 
 **Tests.** In `LogTransportTest`: `longerPathGetsItsRateBackAfterOneLimitingDecrease`, `idleLogKeepsItsRateOnALongerPath` and `rateReturnsRightAfterABurstOfLoss`. `LoadRecoveryTest` permits no refusal at all for a longer round trip.
 Both cases of `LogRateTest` now keep their log busy, with the same assertions: one required that an idle log be lowered, which is this bug, and the other would have passed whatever the controller did.
 
-**Cost.** The log yields less to a TCP flow that fills the queue of a link of 3 Mbit/s: it takes 1.1 Mbit/s, where it took 0.6 (simulated).
+**Cost.** The log yields less to a TCP flow that fills the queue of a link of 3 Mbit/s: it takes 1.5 Mbit/s, where it took 0.6 (simulated). A narrow link is flooded for one more interval.
 
 **What remains.** While over 20% of the segments are lost, the rate still falls to its minimum, because that loss looks like a policer's. A value that takes over 450 ms at the granted rate makes its region refuse other misses of the shard, which would wait behind it.

@@ -142,10 +142,11 @@ public final class RateController {
   private void decreaseRate(
       boolean hasHeavyLoss, double deliveredBytesPerSecond, int minBytesPerSecond) {
     // A log that sends far below its rate may not have caused the delay, so that at most halves it.
+    // So does the first interval with loss, which may have been idle until a burst at its end.
     bytesPerSecond =
         Math.clamp(
             DECREASE_FACTOR * deliveredBytesPerSecond,
-            hasHeavyLoss ? 0 : bytesPerSecond / 2,
+            hasHeavyLoss && clearIntervalCount == 0 ? 0 : bytesPerSecond / 2,
             bytesPerSecond);
     boolean isLimiting =
         bytesPerSecond <= Math.max(DECREASE_FACTOR * deliveredBytesPerSecond, minBytesPerSecond);
