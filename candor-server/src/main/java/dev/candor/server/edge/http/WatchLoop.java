@@ -27,19 +27,26 @@ final class WatchLoop {
   /** A change that many watches share must leave room for other reads. */
   private static final int MAX_READ_COUNT = 256;
 
-  /** Groups that need a read, of which {@link #MAX_READ_COUNT} run at a time. */
+  /** The four queues together stay within the keys that may wait on a loop, so none is refused. */
+  private static final int MAX_KEY_COUNT = 8_192;
+
+  /** Larger groups have their own queues, so that a few slow ones delay no small group. */
+  private static final int MAX_SMALL_KEY_COUNT = MAX_KEY_COUNT / MAX_READ_COUNT;
+
+  /** Groups that need a read. Their reads in progress have at most {@link #MAX_KEY_COUNT} keys. */
   private final class ReadQueue {
     private final SequencedSet<WatchGroup> queuedGroups = new LinkedHashSet<>();
-    private int readCount;
+    private int keyCount;
 
     private void startReads() {
-      while (readCount < MAX_READ_COUNT && !queuedGroups.isEmpty()) {
+      while (!queuedGroups.isEmpty()
+          && keyCount + countKeys(queuedGroups.getFirst()) <= MAX_KEY_COUNT) {
         WatchGroup group = queuedGroups.removeFirst();
-        readCount++;
+        keyCount += countKeys(group);
         group.startRead(
             loop,
             result -> {
-              readCount--;
+              keyCount -= countKeys(group);
               try {
                 group.onResult(result);
               } catch (RuntimeException e) {
@@ -64,9 +71,12 @@ final class WatchLoop {
   private final Map<ReadRequest, WatchGroup> groups = new HashMap<>();
   private final List<WatchGroup> polledGroups = new ArrayList<>();
   private final ReadQueue readQueue = new ReadQueue();
+  private final ReadQueue largeReadQueue = new ReadQueue();
 
   /** Any client can name a future tick, whose reads hold their slots until they time out. */
   private final ReadQueue futureReadQueue = new ReadQueue();
+
+  private final ReadQueue largeFutureReadQueue = new ReadQueue();
 
   WatchLoop(WatchSource source, EventLoop loop) {
     this.source = source;
@@ -98,7 +108,9 @@ final class WatchLoop {
     try {
       pollGroups();
       readQueue.startReads();
+      largeReadQueue.startReads();
       futureReadQueue.startReads();
+      largeFutureReadQueue.startReads();
     } catch (RuntimeException e) {
       LOGGER.error("A poll of {} watch groups failed", groups.size(), e);
     } finally {
@@ -130,9 +142,17 @@ final class WatchLoop {
         endFailedGroup(group, e);
       }
       boolean isAhead = needsRead && group.isAheadOfEdge();
-      readQueue.setQueued(group, needsRead && !isAhead);
-      futureReadQueue.setQueued(group, isAhead);
+      boolean isLarge = countKeys(group) > MAX_SMALL_KEY_COUNT;
+      (isLarge ? largeReadQueue : readQueue).setQueued(group, needsRead && !isAhead);
+      (isLarge ? largeFutureReadQueue : futureReadQueue).setQueued(group, isAhead);
     }
+  }
+
+  /**
+   * Rounds a small group up, so that at most {@link #MAX_READ_COUNT} of a queue are read at once.
+   */
+  private static int countKeys(WatchGroup group) {
+    return Math.max(MAX_SMALL_KEY_COUNT, group.getRequest().keys().size());
   }
 
   private static void endFailedGroup(WatchGroup group, RuntimeException failure) {

@@ -43,6 +43,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -257,6 +259,24 @@ class WatchLoopTest implements EdgeReader {
     }
     await().until(() -> futureReadCount.get() == 256);
     assertSnapshotArrives();
+  }
+
+  @Test
+  void readsOfLargeWatchesAreLimitedByTheirKeysAndDelayNoSmallOne() throws Exception {
+    String sharedKeys =
+        IntStream.range(1, 128).mapToObj(index -> "&key=/s" + index).collect(Collectors.joining());
+    for (int index = 0; index <= 80; index++) {
+      RawClient client = servers.connectClient(server);
+      client.sendText(
+          formatHead(
+              "GET /_candor/watch?checks_age&key=/" + index + (index < 80 ? sharedKeys : ""),
+              "Last-Event-ID: " + FUTURE_VERSION));
+      assertThat(client.readHead().status()).isEqualTo(200);
+    }
+    await().until(() -> futureReadCount.get() > 64);
+
+    assertSnapshotArrives();
+    assertThat(futureReadCount).hasValue(8_192 / 128 + 1);
   }
 
   @Test
