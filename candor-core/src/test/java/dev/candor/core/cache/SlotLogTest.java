@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlotLogTest {
   private final LogFixture edge = new LogFixture(Long.MAX_VALUE);
@@ -113,6 +114,31 @@ class SlotLogTest {
     assertThat(small.cache.getPageBytes()).isBetween(2L << 20, (2L << 20) + (96 << 10));
     assertThat(small.store.findNewest(0, "/1")).isNull();
     assertThat(small.logs.getEvictedKeys().contains(0, "/1")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A scanned key takes a whole turn of the log, in which a popular one must be read",
+      withExceptions = AssertionError.class)
+  void scanEvictsNoPopularKeys() {
+    LogFixture small = new LogFixture(2 << 20);
+    int popularCount = 1_000;
+    for (int index = 0; index < popularCount; index++) {
+      small.pushVersion("/popular/" + index, index, 1_000);
+    }
+
+    // The popular keys take over half of the log, and get a third of the reads.
+    for (int index = 0; index < 20 * popularCount; index++) {
+      small.pushVersion("/scan/" + index, popularCount + index, 1_000);
+      small.logs.recordRead(0, "/scan/" + index);
+      if (index % 2 == 0) {
+        small.logs.recordRead(0, "/popular/" + index / 2 % popularCount);
+      }
+      small.getLog().takeReads(_ -> {});
+    }
+
+    assertThat(IntStream.range(0, popularCount))
+        .allMatch(index -> small.store.findNewest(0, "/popular/" + index) != null);
   }
 
   @Test

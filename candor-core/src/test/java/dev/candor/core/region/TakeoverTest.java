@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The change of a slot's owner. A name in brackets is the rule whose removal from the model gave
@@ -112,6 +113,21 @@ class TakeoverTest {
 
     assertThat(region.fillLog)
         .containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED", "VALUE OWNER_CHANGED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A paused machine acknowledges nothing, so it counts as lost after 5 s",
+      withExceptions = AssertionError.class)
+  void pauseOfTheOwnersMachineForSevenSecondsRepeatsNoBody() {
+    region.pauseEdge(owner);
+    region.network.acknowledgingAddresses.remove(owner.peer().address());
+    region.writeKeys(KEY);
+
+    region.startRead(reader, KEY);
+    region.runMillis(7_000);
+
+    assertThat(region.fillLog).containsExactly("VALUE FIRST_READ", "PUSHED INVALIDATED");
   }
 
   /** [RequestGeneration] */

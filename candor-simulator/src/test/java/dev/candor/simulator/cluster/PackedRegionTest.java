@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The packets between hosts that have many edges each. */
 class PackedRegionTest {
@@ -215,17 +216,29 @@ class PackedRegionTest {
   @ParameterizedTest
   @MethodSource("listPathFaults")
   void edgesBehindTheHeadsOfTheirHostFindAnotherPath(LinkFault.Effect effect, int seed) {
-    PackedRegion small = new PackedRegion(3, 10, 2, seed);
+    assertOtherEdgesKeepTheirLeases(new PackedRegion(3, 10, 2, seed), seed % 3, 3, effect);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the root and the reserves of a packed host look for a path to other hosts",
+      withExceptions = AssertionError.class)
+  void edgesBehindTheRootAndAllReservesOfTheirHostFindAnotherPath() {
+    assertOtherEdgesKeepTheirLeases(new PackedRegion(2, 48, 2, 1), 1, 40, new LinkFault.Cut());
+  }
+
+  private static void assertOtherEdgesKeepTheirLeases(
+      PackedRegion small, int hostIndex, int headCount, LinkFault.Effect effect) {
     small.cluster.startEdges();
     small.scheduler.runFor(10 * SECOND);
-    List<SimulatedEdge> edges = small.hosts.get(seed % 3);
+    List<SimulatedEdge> edges = small.hosts.get(hostIndex);
     List<Host> heads =
         edges.stream()
             .sorted(
                 Comparator.comparingInt(
                     edge ->
                         edge.getNode().getDisseminator().getStatus().stripes().getFirst().depth()))
-            .limit(3)
+            .limit(headCount)
             .map(SimulatedEdge::getHost)
             .toList();
     BiPredicate<Host, Host> isLeaving =

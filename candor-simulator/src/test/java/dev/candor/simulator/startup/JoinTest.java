@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JoinTest {
   private static final int EDGE_COUNT = 8;
@@ -60,6 +61,21 @@ class JoinTest {
     scheduler.runFor(3 * SECOND);
     assertThat(results).hasSize(600).hasOnlyElementsOfType(ReadResult.Served.class);
     assertThat(listMembers(seed)).contains(joiner.getHost().getPeer());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "An edge cannot tell a seed that starts later from one that is lost, and serves alone",
+      withExceptions = AssertionError.class)
+  void edgesThatStartBeforeTheirSeedsShareAnOwner() {
+    List<SimulatedEdge> edges = cluster.getEdges().subList(2, EDGE_COUNT);
+    edges.forEach(SimulatedEdge::startNode);
+    scheduler.runFor(15 * SECOND);
+
+    assertThat(edges)
+        .filteredOn(SimulatedEdge::isReady)
+        .allMatch(edge -> listMembers(edge).size() == edges.size());
   }
 
   @Test
