@@ -6,9 +6,10 @@
 
 **Cause.** `FetchWindow` took every overdue fetch for a sign of a queue.
 
-**Fix.** Every four timely answers exempt one overdue fetch from the window, up to 256 in reserve. A queue delays all answers alike, so it earns no exemptions. Exempting each fetch that a later one has overtaken was rejected by reading:
+**Fix.** Every four timely answers exempt one overdue fetch from the window, up to 64 in reserve. A queue delays all answers alike, so it earns no exemptions. Exempting each fetch that a later one has overtaken was rejected by reading:
 the owner's hits overtake every fetch that needs the leader, also in an overload.
 
 **Test.** `FetchWindowTest`. Without exemptions, its loop is blocked after 320 fetches.
 
-**Cost.** A holder that becomes late gets up to 256 more fetches from each loop before they wait. If over a fifth of the fetches are stuck, the others still wait.
+**Cost.** A holder that becomes late gets up to 64 more fetches from each loop before they wait. If over a fifth of the fetches are stuck, the others still wait.
+With a reserve of 256, a paused holder got more than the 400 queries that `FetchFlowControlTest` permits.

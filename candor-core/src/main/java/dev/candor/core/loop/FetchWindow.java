@@ -38,7 +38,7 @@ final class FetchWindow {
   private static final int ANSWERS_PER_EXEMPTION = 4;
 
   /** Bounds the further fetches that a holder gets once it is late for all. */
-  private static final int MAX_CREDIT_COUNT = 256 * ANSWERS_PER_EXEMPTION;
+  private static final int MAX_CREDIT_COUNT = 64 * ANSWERS_PER_EXEMPTION;
 
   /** How a fetch in progress counts. */
   enum FetchState {

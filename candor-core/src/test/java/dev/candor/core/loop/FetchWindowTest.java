@@ -27,7 +27,7 @@ class FetchWindowTest {
   void holderThatFallsSilentGetsABoundedNumberOfFetches() {
     assertThat(countStartedFetches(10_000, Integer.MAX_VALUE)).isEqualTo(10_000);
 
-    assertThat(countStartedFetches(2_000, 1)).isLessThan(300);
+    assertThat(countStartedFetches(2_000, 1)).isLessThan(100);
   }
 
   /** Stops at the first fetch that must wait. Every {@code stuckInterval}th becomes overdue. */
