@@ -189,6 +189,28 @@ class RecoveryProcedureTest {
   }
 
   @Test
+  void unwitnessedRestoreExceedsTheJumpsOfEarlierOnesOnItsHost(
+      @TempDir(factory = ForeignDataTest.TmpfsDirectoryFactory.class) Path memoryRoot)
+      throws Exception {
+    nodes.close();
+    nodes = new Deployment(root, memoryRoot);
+    nodes.startOrigin(0, "first", formatShard(0));
+    Path firstBackup = saveBackupBeforeAWrite(0);
+    Path secondBackup = root.resolve("second.zip");
+    Version previous = readVersion(0);
+
+    for (Path backup : List.of(firstBackup, secondBackup, firstBackup)) {
+      nodes.stopNode(0);
+      nodes.restoreBackup(backup, "restored-" + previous.tick());
+      nodes.startOrigin(0, "restored-" + previous.tick(), formatShard(0));
+      waitUntilServed(0, KEY, "old");
+      assertThat(readVersion(0)).isGreaterThan(previous);
+      previous = readVersion(0);
+      nodes.saveBackup(0, secondBackup);
+    }
+  }
+
+  @Test
   void shardsThatMoveTogetherFindEachOther() throws Exception {
     nodes.startOrigin(0, "first-0", formatTwoShards(0, 1));
     nodes.startOrigin(1, "first-1", formatTwoShards(0, 1));

@@ -155,10 +155,10 @@ public final class OriginNode implements StateMachine {
     sealListener = listener;
   }
 
-  /** Takes a position of this shard from an earlier run. Must precede the first poll. */
-  public void restoreOwnPosition(String witnessName, Position position, long nowNanos) {
+  /** Takes a position and a sealed tick of this shard's earlier runs, before the first poll. */
+  public void restoreOwnPosition(String witnessName, Position position, long tick, long nowNanos) {
+    context.clock().advanceTo(tick, nowNanos);
     if (position.isKnown()) {
-      context.clock().advanceTo(position.tick(), nowNanos);
       peerPositions.add(witnessName, position);
     }
   }

@@ -307,7 +307,10 @@ public final class OriginServer implements ManagedNode {
       var memory = new SingleCopyMemory(context.config(), bootstrap.getIdentity().getHistoryId());
       isRemembered = memory.getPosition().isKnown();
       node.restoreOwnPosition(
-          "this host's replication.memory_dir", memory.getPosition(), context.clock().readNanos());
+          "this host's replication.memory_dir",
+          memory.getPosition(),
+          memory.getTick(),
+          context.clock().readNanos());
       node.setSealListener(memory::recordDelta);
     }
     if (isRemembered) {

@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Lineage;
+import dev.candor.core.node.HistoryIds;
 import dev.candor.server.config.NodeConfig;
 import java.nio.file.Path;
 
@@ -12,15 +13,13 @@ import java.nio.file.Path;
  */
 public final class SingleCopyMemory {
   private final VolatileReplicaState state;
+  private final long historyId;
   private Lineage recordedLineage;
 
-  /** Opens the record, and discards that of another history, as after a restore. */
+  /** Opens the record. That of another history stays until {@code historyId} serves. */
   public SingleCopyMemory(NodeConfig config, long historyId) {
     state = VolatileReplicaState.openInTmpfs(resolveFile(config));
-    if (!state.hasHistory(historyId)) {
-      state.discardState();
-      state.setHistoryId(historyId);
-    }
+    this.historyId = historyId;
     recordedLineage = getPosition().lineage();
   }
 
@@ -28,17 +27,30 @@ public final class SingleCopyMemory {
     return config
         .replication()
         .memoryDir()
-        .resolve("candor-single-copy-" + config.getOwnReplica().getReplicationAddress());
+        .resolve(
+            "candor-single-copy-"
+                + config.requireClusterId()
+                + "-"
+                + config.getOwnReplica().getReplicationAddress());
   }
 
-  /** Returns the recorded position, which is unknown after a reboot. */
+  /** Returns the recorded position, which is unknown after a reboot or a restore. */
   public Position getPosition() {
-    return state.getLastWrite();
+    return state.hasHistory(historyId) ? state.getLastWrite() : Position.NONE;
+  }
+
+  /** Returns the recorded tick, or 0. A restore must also exceed that of the replaced history. */
+  public long getTick() {
+    return HistoryIds.isRestored(historyId) ? state.getLastWrite().tick() : getPosition().tick();
   }
 
   /** Must run before any write of {@code delta} is acknowledged or served. */
   public void recordDelta(Delta delta) {
     if (!delta.lineage().equals(recordedLineage)) {
+      if (!state.hasHistory(historyId)) {
+        state.discardState();
+        state.setHistoryId(historyId);
+      }
       recordedLineage = delta.lineage();
       state.setLastWrite(new Position(recordedLineage, delta.toTick()));
     }
