@@ -8,4 +8,4 @@
 
 **Fix.** The time since the last neighbor exceeded its timeout counts for every member. **Cost:** none known; such an edge already counted as split, only later.
 
-**Test.** `OutageReadTest.edgeThatReachesNoCandidateLearnsTheOwnerFromTheLeader`, unchanged. Its outbound cut now passes for all 8 edges in 12 seeds.
+**Test.** `OutageReadTest.isolatedEdgeGivesUpOnAnOwnerThatItHears`. The outbound cut now passes for all 8 edges in 12 seeds.

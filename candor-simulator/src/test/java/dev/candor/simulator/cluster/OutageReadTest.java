@@ -26,19 +26,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edge's first reads, 10 s into a fault that leaves it a path to their shards. */
 class OutageReadTest {
-  private final Cluster cluster =
-      new Cluster(
-          new ClusterSpec(
-              List.of(8),
-              new ClusterSpec.Origins(4, 1, 1, 10, MILLISECOND),
-              new Geography(1, 1_000_000_000, 0),
-              EdgeSettings.DEFAULT,
-              1_000,
-              CpuCosts.NONE),
-          new SplittableRandom(1));
+  private Cluster cluster = createCluster(1);
+
+  private static Cluster createCluster(long seed) {
+    return new Cluster(
+        new ClusterSpec(
+            List.of(8),
+            new ClusterSpec.Origins(4, 1, 1, 10, MILLISECOND),
+            new Geography(1, 1_000_000_000, 0),
+            EdgeSettings.DEFAULT,
+            1_000,
+            CpuCosts.NONE),
+        new SplittableRandom(seed));
+  }
 
   @BeforeEach
   void startCluster() {
@@ -66,6 +70,16 @@ class OutageReadTest {
     cluster.getScheduler().runFor(2 * SECOND);
 
     assertThat(results).hasSize(4).hasOnlyElementsOfType(ReadResult.Served.class);
+  }
+
+  /** With most seeds, the edge hears an owner that is none of its neighbors. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5})
+  void isolatedEdgeGivesUpOnAnOwnerThatItHears(long seed) {
+    cluster = createCluster(seed);
+    startCluster();
+
+    edgeThatReachesNoCandidateLearnsTheOwnerFromTheLeader(5, true, false);
   }
 
   @Test
