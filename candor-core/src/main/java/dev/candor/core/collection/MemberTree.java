@@ -23,10 +23,15 @@ import org.jspecify.annotations.Nullable;
  * it is empty, and is never merged.
  */
 public final class MemberTree {
+  /** About the size of the leaf that one change rewrites. */
+  public static final int CHANGE_BYTES = 1 << 10;
+
   /** A change rewrites a whole leaf in the replicated log. Shared prefixes about halve this. */
   private static final int MAX_NODE_BYTES = 1_536;
 
   private static final int MIN_SPLIT_ENTRY_COUNT = 4;
+
+  private static final int MIN_EVICTION_NODE_COUNT = 1_024;
 
   private static final class Node {
     /** In an inner node, the lower bound of each child. The first bound is not used. */
@@ -43,6 +48,12 @@ public final class MemberTree {
 
     int search(byte[] entry) {
       return Collections.binarySearch(entries, entry, Arrays::compareUnsigned);
+    }
+
+    /** Returns the number of a leaf's entries up to {@code entry}. */
+    int countThrough(byte[] entry) {
+      int index = search(entry);
+      return index >= 0 ? index + 1 : -index - 1;
     }
 
     int findChildIndex(byte[] entry) {
@@ -63,11 +74,12 @@ public final class MemberTree {
 
   private final LongFunction<byte @Nullable []> storedNodes;
 
-  /** The loaded and new nodes. A removed one is empty. */
+  /** The changed nodes, and recently loaded ones. A removed one is empty. */
   private final Map<Long, Node> nodesById = new HashMap<>();
 
   private Node root = new Node();
   private long nextNodeId;
+  private int evictionNodeCount = MIN_EVICTION_NODE_COUNT;
 
   /** {@code header} is at the result of {@link #encodeRoot}, or null for an empty tree. */
   public MemberTree(@Nullable WireReader header, LongFunction<byte @Nullable []> storedNodes) {
@@ -82,8 +94,14 @@ public final class MemberTree {
     return root.entries.isEmpty();
   }
 
-  public void addEntry(byte[] entry) {
-    insertBelow(root, entry);
+  public boolean hasChildNodes() {
+    return !root.isLeaf();
+  }
+
+  /** Returns false if the tree has {@code entry} already. */
+  public boolean addEntry(byte[] entry) {
+    evictUnchangedNodes();
+    boolean isAdded = insertBelow(root, entry);
     if (root.isOverfull()) {
       Node parent = new Node();
       parent.entries.add(new byte[0]);
@@ -91,10 +109,13 @@ public final class MemberTree {
       splitChild(parent, 0);
       root = parent;
     }
+    return isAdded;
   }
 
-  public void removeEntry(byte[] entry) {
-    removeBelow(root, entry);
+  /** Returns false if the tree lacks {@code entry}. */
+  public boolean removeEntry(byte[] entry) {
+    evictUnchangedNodes();
+    boolean isRemoved = removeBelow(root, entry);
     while (root.childIds.size() == 1) {
       long childId = root.childIds.getFirst();
       root = loadNode(childId);
@@ -102,11 +123,22 @@ public final class MemberTree {
       removed.isChanged = true;
       nodesById.put(childId, removed);
     }
+    return isRemoved;
   }
 
   /** Visits the entries in order, until {@code visitor} returns false. */
   public void scanWhile(Predicate<byte[]> visitor) {
-    scanBelow(root, visitor);
+    scanAbove(new byte[0], visitor);
+  }
+
+  /** Like {@link #scanWhile}, for the entries that follow {@code bound}. */
+  public void scanAbove(byte[] bound, Predicate<byte[]> visitor) {
+    scanBelow(root, bound, 1, visitor);
+  }
+
+  /** Like {@link #scanWhile}, for the entries up to {@code bound}, in descending order. */
+  public void scanDownFrom(byte[] bound, Predicate<byte[]> visitor) {
+    scanBelow(root, bound, -1, visitor);
   }
 
   public void encodeRoot(WireWriter writer) {
@@ -127,21 +159,22 @@ public final class MemberTree {
         });
   }
 
-  private void insertBelow(Node node, byte[] entry) {
+  private boolean insertBelow(Node node, byte[] entry) {
     if (node.isLeaf()) {
       int index = node.search(entry);
       if (index < 0) {
         node.entries.add(-index - 1, entry);
         node.isChanged = true;
       }
-      return;
+      return index < 0;
     }
     int childIndex = node.findChildIndex(entry);
     Node child = loadNode(node.childIds.get(childIndex));
-    insertBelow(child, entry);
+    boolean isAdded = insertBelow(child, entry);
     if (child.isOverfull()) {
       splitChild(node, childIndex);
     }
+    return isAdded;
   }
 
   private void splitChild(Node parent, int childIndex) {
@@ -158,13 +191,13 @@ public final class MemberTree {
     parent.isChanged = true;
   }
 
-  private void removeBelow(Node node, byte[] entry) {
+  private boolean removeBelow(Node node, byte[] entry) {
     int index = node.isLeaf() ? node.search(entry) : node.findChildIndex(entry);
     if (!node.isLeaf()) {
       Node child = loadNode(node.childIds.get(index));
-      removeBelow(child, entry);
+      boolean isRemoved = removeBelow(child, entry);
       if (!child.entries.isEmpty()) {
-        return;
+        return isRemoved;
       }
       node.childIds.remove(index);
     }
@@ -172,17 +205,29 @@ public final class MemberTree {
       node.entries.remove(index);
       node.isChanged = true;
     }
+    return index >= 0;
   }
 
-  private boolean scanBelow(Node node, Predicate<byte[]> visitor) {
-    for (int index = 0; index < node.entries.size(); index++) {
+  /** {@code step} is 1 or -1. A scan keeps none of the nodes that it reads. */
+  private boolean scanBelow(Node node, byte[] bound, int step, Predicate<byte[]> visitor) {
+    int firstIndex =
+        node.isLeaf() ? node.countThrough(bound) + Math.min(step, 0) : node.findChildIndex(bound);
+    for (int index = firstIndex; index >= 0 && index < node.entries.size(); index += step) {
       if (!(node.isLeaf()
           ? visitor.test(node.entries.get(index))
-          : scanBelow(loadNode(node.childIds.get(index)), visitor))) {
+          : scanBelow(readNode(node.childIds.get(index)), bound, step, visitor))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Must not run during an addition or removal, which holds the nodes of its path. */
+  private void evictUnchangedNodes() {
+    if (nodesById.size() >= evictionNodeCount) {
+      nodesById.values().removeIf(node -> !node.isChanged);
+      evictionNodeCount = MIN_EVICTION_NODE_COUNT + nodesById.size() * 5 / 4;
+    }
   }
 
   private long addNode(Node node) {
@@ -192,8 +237,16 @@ public final class MemberTree {
   }
 
   private Node loadNode(long nodeId) {
-    return nodesById.computeIfAbsent(
-        nodeId, _ -> decodeNode(new WireReader(Objects.requireNonNull(storedNodes.apply(nodeId)))));
+    Node node = readNode(nodeId);
+    nodesById.put(nodeId, node);
+    return node;
+  }
+
+  private Node readNode(long nodeId) {
+    Node node = nodesById.get(nodeId);
+    return node != null
+        ? node
+        : decodeNode(new WireReader(Objects.requireNonNull(storedNodes.apply(nodeId))));
   }
 
   private static <T> void moveTail(List<T> source, int fromIndex, List<T> target) {

@@ -120,7 +120,7 @@ public final class CollectionCatalog {
     return own.size() == definitions.size() && own.containsAll(definitions);
   }
 
-  List<CollectionDefinition> listDefinitions(Source source) {
+  public List<CollectionDefinition> listDefinitions(Source source) {
     return indexes.stream()
         .filter(index -> !index.isSuccessor)
         .map(index -> index.definition)

@@ -5,39 +5,32 @@ import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.collection.MemberTree;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One commit's changes of one collection. Its record is a {@link KeyRecord} and the root of its
  * {@link MemberTree}. An empty collection has none, and has the ID and version of an absent key.
+ *
+ * <p>Only {@link #save} reads the store, so a commit holds the nodes of one tree at a time.
  */
 final class CollectionUpdate {
+  /** {@code countChange} is 1 for an addition, -1 for a removal, and 0 for a new body. */
+  private record EntryChange(byte[] entry, int countChange) {}
+
+  private final StoreView view;
   private final long indexId;
+  private final int limit;
   private final String key;
-  private final @Nullable KeyRecord header;
-  private final MemberTree tree;
-
-  /** The last entry within the limit before this commit, or null if there were fewer. */
-  private byte @Nullable [] lastShownEntry;
-
+  private final List<EntryChange> changes = new ArrayList<>(1);
   private boolean isBodyChanged;
 
   CollectionUpdate(StoreView view, CollectionCatalog.Index index, String key) {
+    this.view = view;
     this.indexId = index.id;
+    this.limit = index.definition.getLimit();
     this.key = key;
-    byte[] encoded = view.get(StoreKeys.forCollection(indexId, key));
-    WireReader reader = encoded == null ? null : new WireReader(encoded);
-    header = reader == null ? null : KeyRecord.decode(reader);
-    tree = openTree(view, indexId, key, reader);
-    int[] remainingCount = {index.definition.getLimit()};
-    if (remainingCount[0] != CollectionDefinition.NO_LIMIT) {
-      tree.scanWhile(
-          entry -> {
-            lastShownEntry = --remainingCount[0] == 0 ? entry : null;
-            return remainingCount[0] > 0;
-          });
-    }
   }
 
   static MemberTree openTree(StoreView view, long indexId, String key, @Nullable WireReader root) {
@@ -46,18 +39,15 @@ final class CollectionUpdate {
   }
 
   void addMember(byte[] entry) {
-    tree.addEntry(entry);
-    changeMember(entry);
+    changes.add(new EntryChange(entry, 1));
   }
 
   void removeMember(byte[] entry) {
-    tree.removeEntry(entry);
-    changeMember(entry);
+    changes.add(new EntryChange(entry, -1));
   }
 
-  /** If every changed entry follows the last shown one, the shown ones are unchanged. */
   void changeMember(byte[] entry) {
-    isBodyChanged |= lastShownEntry == null || Arrays.compareUnsigned(entry, lastShownEntry) <= 0;
+    changes.add(new EntryChange(entry, 0));
   }
 
   void raiseVersion() {
@@ -65,10 +55,21 @@ final class CollectionUpdate {
   }
 
   void save(Version version, KeyIds keyIds, Mutations mutations) {
+    byte[] storeKey = StoreKeys.forCollection(indexId, key);
+    byte[] encoded = view.get(storeKey);
+    WireReader reader = encoded == null ? null : new WireReader(encoded);
+    KeyRecord header = reader == null ? null : KeyRecord.decode(reader);
+    MemberTree tree = openTree(view, indexId, key, reader);
+    boolean hadChildNodes = tree.hasChildNodes();
+    ShownRange storedRange = header != null && hadChildNodes ? loadRange(header) : null;
+    ShownRange range = storedRange == null ? computeRange(tree) : storedRange;
+    applyChanges(tree, range);
     tree.saveNodes(
         (nodeId, node) ->
             mutations.putOrDelete(StoreKeys.forCollectionNode(indexId, key, nodeId), node));
-    byte[] storeKey = StoreKeys.forCollection(indexId, key);
+    if (range != null && hadChildNodes && !tree.hasChildNodes()) {
+      mutations.delete(StoreKeys.forShownRange(indexId, key));
+    }
     if (tree.isEmpty()) {
       if (header != null) {
         mutations.delete(storeKey);
@@ -86,5 +87,52 @@ final class CollectionUpdate {
     updated.encode(writer);
     tree.encodeRoot(writer);
     mutations.put(storeKey, writer);
+    if (range != null && tree.hasChildNodes() && (isBodyChanged || storedRange == null)) {
+      range.fitToLimit(tree);
+      writer.clear();
+      updated.encode(writer);
+      range.encode(writer);
+      mutations.put(StoreKeys.forShownRange(indexId, key), writer);
+    }
+  }
+
+  /** If every changed entry follows a full {@code range}, the shown ones are unchanged. */
+  private void applyChanges(MemberTree tree, @Nullable ShownRange range) {
+    boolean isFull = range != null && range.isFull();
+    for (EntryChange change : changes) {
+      isBodyChanged |= range == null || !isFull || range.contains(change.entry);
+      boolean isTreeChanged =
+          change.countChange > 0
+              ? tree.addEntry(change.entry)
+              : change.countChange < 0 && tree.removeEntry(change.entry);
+      if (isTreeChanged && range != null) {
+        range.recordChange(change.entry, change.countChange);
+      }
+    }
+  }
+
+  /**
+   * Returns null unless a range was stored with {@code header}. A leader of 0.10.0 does not update
+   * the range, but it raises the version whenever a shown entry changes.
+   */
+  private @Nullable ShownRange loadRange(KeyRecord header) {
+    byte[] encoded =
+        limit == CollectionDefinition.NO_LIMIT
+            ? null
+            : view.get(StoreKeys.forShownRange(indexId, key));
+    WireReader reader = encoded == null ? null : new WireReader(encoded);
+    return reader != null && KeyRecord.decode(reader).equals(header)
+        ? ShownRange.decode(limit, reader)
+        : null;
+  }
+
+  /** Returns null if the collection has no limit. */
+  private @Nullable ShownRange computeRange(MemberTree tree) {
+    if (limit == CollectionDefinition.NO_LIMIT) {
+      return null;
+    }
+    ShownRange range = new ShownRange(limit);
+    range.fitToLimit(tree);
+    return range;
   }
 }

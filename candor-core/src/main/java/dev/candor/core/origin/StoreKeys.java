@@ -148,6 +148,11 @@ public final class StoreKeys {
     return createIndexKey(indexId, "n" + key + " " + nodeId);
   }
 
+  /** Maps to the collection's {@link KeyRecord} and {@link ShownRange}, if it has nodes. */
+  static byte[] forShownRange(long indexId, String key) {
+    return createIndexKey(indexId, "l" + key);
+  }
+
   /** Maps to the {@link SubtreePurges}. */
   static byte[] forSubtreePurges() {
     return createKey('m', 30);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,7 @@ class CollectionModelTest {
   private KeyIndex keyIndex = new KeyIndex(1, 1 << 20);
   private long tick = 10;
   private int lastMutationBytes;
+  private int lastReadCount;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -195,11 +197,7 @@ class CollectionModelTest {
 
   @Test
   void changeBeyondTheLimitOrOutsideTheColumnsKeepsTheVersionAndWritesOneLeaf() {
-    List<Change> changes = new ArrayList<>(List.of(createDefinition(2)));
-    for (int id = 0; id < 20_000; id++) {
-      changes.add(new Row(id, "A", id, 1).toChange());
-    }
-    commitChanges(changes);
+    loadBook(20_000, 2);
     Version version = readVersions("/books/A", tick).getLast().value().version();
 
     commitChanges(List.of(new Row(20_000, "A", 5, 1).toChange()));
@@ -213,6 +211,59 @@ class CollectionModelTest {
         .containsExactly(
             "[{\"id\":19999,\"price\":19999},{\"id\":19998,\"price\":19998}]",
             "[{\"id\":19998,\"price\":19998},{\"id\":19997,\"price\":19997}]");
+  }
+
+  @Test
+  void changeReadsOnePathOfItsTreeWhateverTheLimit() {
+    loadBook(20_000, 10_000);
+
+    for (int id : List.of(0, 9_999, 10_000, 19_999)) {
+      commitChanges(List.of(Change.createDelete("/orders/" + id)));
+      assertThat(lastReadCount).as("delete of %d", id).isLessThan(20);
+      commitChanges(List.of(rows.get(id).toChange()));
+      assertThat(lastReadCount).as("insert of %d", id).isLessThan(20);
+    }
+  }
+
+  /** The book grows beyond its limit, empties, and grows again. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 200})
+  void versionChangesExactlyWithTheShownRows(int limit) {
+    SplittableRandom random = new SplittableRandom(limit);
+    loadBook(0, limit);
+    for (int step = 0; step < 6_000; step++) {
+      int id = step / 2_000 == 1 ? step % 400 : random.nextInt(400);
+      Row row = rows.remove(id);
+      if (row == null && step / 2_000 == 1) {
+        continue;
+      } else if (row == null) {
+        rows.put(id, new Row(id, "A", random.nextInt(1_000), 1));
+      }
+      Value previous = readVersions("/books/A", tick).getLast().value();
+      commitChanges(
+          List.of(row == null ? rows.get(id).toChange() : Change.createDelete("/orders/" + id)));
+
+      Value current = readVersions("/books/A", tick).getLast().value();
+      assertThat(current.version().equals(previous.version()))
+          .as("step %d", step)
+          .isEqualTo(formatBook("/books/A", limit).equals(describeValue(previous)));
+    }
+  }
+
+  /** A leader of 0.10.0 changes the tree and the version, and leaves the stored range. */
+  @Test
+  void rangeOfAnEarlierVersionIsNotTrusted() {
+    loadBook(1_000, 2);
+    byte[] rangeKey = StoreKeys.forShownRange(0, "/books/A");
+    Mutations staleRange = new Mutations();
+    staleRange.put(rangeKey, store.openSnapshot().get(rangeKey));
+    commitChanges(List.of(Change.createDelete("/orders/999")));
+    store.apply(staleRange);
+    assertThat(readThroughCache("/books/A")).contains("998", "997");
+
+    commitChanges(List.of(Change.createDelete("/orders/997")));
+
+    assertThat(readThroughCache("/books/A")).contains("998", "996");
   }
 
   @Test
@@ -438,7 +489,7 @@ class CollectionModelTest {
     Mutations mutations = new Mutations();
     int changeCount = requests.stream().mapToInt(List::size).sum();
     var records =
-        new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, mutations, changeCount);
+        new RecordWriter(0, openCountingView(), keyIndex, metadata, mutations, changeCount);
     tick++;
     for (int index = 0; index < requests.size(); index++) {
       records.apply(ChangeBatch.of(requests.get(index)), new Version(0, tick, index));
@@ -457,6 +508,33 @@ class CollectionModelTest {
             held.keyId() >= 0 && changedIds.get(held.keyId())
                 ? new ShardReader.StoredVersion(-1, held.value(), held.currentThrough())
                 : held);
+  }
+
+  private StoreView openCountingView() {
+    StoreView view = store.openSnapshot();
+    lastReadCount = 0;
+    return new StoreView() {
+      @Override
+      public byte[] get(byte[] key) {
+        lastReadCount++;
+        return view.get(key);
+      }
+
+      @Override
+      public void scanWhile(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+        view.scanWhile(fromKey, toKey, visitor);
+      }
+    };
+  }
+
+  /** Stores rows of book A whose price is their ID. */
+  private void loadBook(int rowCount, int limit) {
+    List<Change> changes = new ArrayList<>(List.of(createDefinition(limit)));
+    for (int id = 0; id < rowCount; id++) {
+      rows.put(id, new Row(id, "A", id, 1));
+      changes.add(rows.get(id).toChange());
+    }
+    commitChanges(changes);
   }
 
   private List<ShardReader.StoredVersion> readVersions(String key, long fromTick) {

@@ -1,6 +1,8 @@
 package dev.candor.server.origin;
 
+import dev.candor.core.collection.MemberTree;
 import dev.candor.server.http.Problem;
+import dev.candor.server.http.ProblemException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
 /**
@@ -29,12 +31,18 @@ final class BatchBudget {
   }
 
   /** Returns whether such a batch is taken while no other is pending. */
-  boolean canFit(int bodyBytes, long lineCount) {
-    return lineCount <= MIN_LINE_LIMIT || computeWeight(bodyBytes, lineCount) <= maxBytes;
+  boolean canFit(int bodyBytes, long lineCount, long memberCount) {
+    return lineCount <= MIN_LINE_LIMIT
+        || computeWeight(bodyBytes, lineCount, memberCount) <= maxBytes;
   }
 
-  private static long computeWeight(int bodyBytes, long lineCount) {
-    return bodyBytes + lineCount * LINE_WEIGHT_BYTES;
+  private static long computeWeight(int bodyBytes, long lineCount, long memberCount) {
+    return bodyBytes + lineCount * LINE_WEIGHT_BYTES + memberCount * MemberTree.CHANGE_BYTES;
+  }
+
+  private static ProblemException createTooLarge(String detail) {
+    return new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", detail)
+        .toException();
   }
 
   /** The weight of one batch. */
@@ -48,14 +56,23 @@ final class BatchBudget {
 
     /** Counts the parsed lines. Throws 413 if the batch can never fit, and 503 if not now. */
     void setLineCount(int lineCount) {
-      if (!canFit(bodyBytes, lineCount)) {
-        String detail =
+      if (!canFit(bodyBytes, lineCount, 0)) {
+        throw createTooLarge(
             "with this origin's heap, a batch of %d bytes may have %d lines; send smaller batches"
-                .formatted(bodyBytes, lineCount - 1);
-        throw new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", detail)
-            .toException();
+                .formatted(bodyBytes, lineCount - 1));
       }
-      setWeight(computeWeight(bodyBytes, lineCount));
+      setWeight(computeWeight(bodyBytes, lineCount, 0));
+    }
+
+    /** Like {@link #setLineCount}. {@code memberCount} of the lines each change a collection. */
+    void setMemberCount(int lineCount, long memberCount) {
+      if (!canFit(bodyBytes, lineCount, memberCount)) {
+        long lineBytes = Math.ceilDiv(computeWeight(bodyBytes, lineCount, memberCount), lineCount);
+        throw createTooLarge(
+            "%d lines change members of collections, and with this origin's heap, such a batch may have about %d lines; send smaller batches"
+                .formatted(memberCount, Math.max(MIN_LINE_LIMIT, maxBytes / lineBytes)));
+      }
+      setWeight(computeWeight(bodyBytes, lineCount, memberCount));
     }
 
     void release() {

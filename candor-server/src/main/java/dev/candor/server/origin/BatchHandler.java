@@ -111,6 +111,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       localShard.checkUnmapped(key);
     }
     collectionKeys.checkBatch(batch.getKeys());
+    reservation.setMemberCount(batch.size(), collectionKeys.countMembers(batch.getKeys()));
     String fingerprint = fields.headers().get(OriginForwarder.COMPLETION_HEADER);
     if (fields.isForwarded() && fields.idempotencyKey() != null && fingerprint != null) {
       if (!fingerprint.equals(Long.toString(context.config().computePlacementFingerprint()))) {
@@ -138,7 +139,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   /** A part that differs from the recorded one may be a repeat after a placement change. Blocks. */
   private Map<Integer, ShardOutcome> completeParts(
       ConditionalBatch batch, WriteFields fields, Map<Integer, ShardOutcome> outcomes) {
-    boolean canForward = canForward(BatchFormat.countBytes(batch), batch.size());
+    boolean canForward = canForward(BatchFormat.countBytes(batch), batch);
     outcomes.replaceAll(
         (shard, outcome) -> {
           if (!outcome.isKeyReused()) {
@@ -164,8 +165,9 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
         .completePart();
   }
 
-  private boolean canForward(int byteCount, int lineCount) {
-    return byteCount <= maxForwardedBytes && budget.canFit(byteCount, lineCount);
+  private boolean canForward(int byteCount, ConditionalBatch lines) {
+    return byteCount <= maxForwardedBytes
+        && budget.canFit(byteCount, lines.size(), collectionKeys.countMembers(lines.getKeys()));
   }
 
   /** The receiver's 413 would come after other parts were written, and at each repeat. */
@@ -174,7 +176,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       return;
     }
     int byteCount = BatchFormat.countBytes(part);
-    if (!canForward(byteCount, part.size())) {
+    if (!canForward(byteCount, part)) {
       String detail =
           "the %d lines of shard %d take %d bytes when they are forwarded, with their values in base64, which is too large for this origin; send smaller batches"
               .formatted(part.size(), shard, byteCount);

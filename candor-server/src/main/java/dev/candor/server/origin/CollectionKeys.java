@@ -1,7 +1,6 @@
 package dev.candor.server.origin;
 
 import dev.candor.core.collection.CollectionDefinition;
-import dev.candor.core.collection.WildcardPattern;
 import dev.candor.server.config.CollectionRules;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.config.RouteConfig;
@@ -18,26 +17,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class CollectionKeys {
   private final List<PostgresConfig.Table> tables;
-  private volatile List<WildcardPattern> patterns = List.of();
+  private volatile List<CollectionDefinition> definitions = List.of();
 
   CollectionKeys(@Nullable PostgresConfig postgres) {
     tables = postgres == null ? List.of() : postgres.tables();
   }
 
   void setRoutes(List<RouteConfig> routes) {
-    patterns =
+    definitions =
         Stream.concat(
                 CollectionRules.listDefinitions(routes).stream(),
                 tables.stream().flatMap(table -> TableCollections.defineUnordered(table).stream()))
-            .map(CollectionDefinition::keys)
             .toList();
+  }
+
+  /** Counts each of {@code keys} once for each collection that lists it. */
+  long countMembers(List<String> keys) {
+    return definitions.stream()
+        .mapToLong(definition -> keys.stream().filter(definition.members()::matches).count())
+        .sum();
   }
 
   /** Throws a {@code ProblemException} if one of {@code keys} is a collection. */
   void checkBatch(List<String> keys) {
-    for (WildcardPattern pattern : patterns) {
+    for (CollectionDefinition definition : definitions) {
       for (String key : keys) {
-        if (pattern.matches(key)) {
+        if (definition.keys().matches(key)) {
           String detail = "key " + key + " is a collection, which only its members change";
           throw new Problem(HttpResponseStatus.CONFLICT, "collection_key", detail).toException();
         }

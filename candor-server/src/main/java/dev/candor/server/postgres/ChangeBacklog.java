@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class ChangeBacklog {
   private volatile @Nullable XidSnapshot snapshot;
   private @Nullable TransactionSpool spool;
   private @Nullable String abortReason;
-  private long appendedBytes;
+  private long spooledBytes;
 
   ChangeBacklog(SourceContext context, ChangeMapper mapper, RowEncoding encoding) {
     this.encoding = encoding;
@@ -43,9 +44,9 @@ final class ChangeBacklog {
     return mapper;
   }
 
-  /** Returns the size of all changes that were ever appended. */
-  synchronized long getAppendedBytes() {
-    return appendedBytes;
+  /** Returns the size of the changes that were appended since the last replay began. */
+  synchronized long getSpooledBytes() {
+    return spooledBytes;
   }
 
   /** Makes replays skip the transactions that {@code copied} shows. */
@@ -69,7 +70,7 @@ final class ChangeBacklog {
       relations.add(relation);
     }
     ByteBuffer entry = ByteBuffer.allocate(2 * Integer.BYTES + change.encoded().remaining());
-    appendedBytes += entry.capacity();
+    spooledBytes += entry.capacity();
     try {
       spool = spool != null ? spool : new TransactionSpool(directory);
       spool.appendMessage(
@@ -79,23 +80,42 @@ final class ChangeBacklog {
     }
   }
 
-  /** Replays the changes that were appended before this call, and returns their size in bytes. */
-  long replayChanges(ChangeSink sink) throws InterruptedException {
-    long byteCount = 0;
-    try (TransactionSpool taken = takeSpool()) {
-      for (ByteBuffer entry; taken != null && (entry = taken.readMessage()) != null; ) {
-        byteCount += entry.remaining();
-        if (!isInSnapshot(entry.getInt())) {
-          mapper.applyRowChange(
-              relations.get(entry.getInt()),
-              (WalMessage.RowChange) WalDecoder.decodeMessage(entry, encoding),
-              sink);
+  /** Replays the changes that were appended before this call. */
+  void replayChanges(ChangeSink sink) throws InterruptedException {
+    var _ = replayWhile(sink, () -> true);
+  }
+
+  /**
+   * Like {@link #replayChanges}, but checks {@code condition} after each change.
+   *
+   * @return false if that has failed. The next replay continues, and no append may precede it
+   */
+  boolean replayWhile(ChangeSink sink, BooleanSupplier condition) throws InterruptedException {
+    TransactionSpool taken = takeSpool();
+    boolean isPaused = false;
+    try {
+      try {
+        for (ByteBuffer entry;
+            taken != null && !isPaused && (entry = taken.readMessage()) != null; ) {
+          if (!isInSnapshot(entry.getInt())) {
+            mapper.applyRowChange(
+                relations.get(entry.getInt()),
+                (WalMessage.RowChange) WalDecoder.decodeMessage(entry, encoding),
+                sink);
+          }
+          isPaused = !condition.getAsBoolean();
+        }
+      } finally {
+        if (isPaused) {
+          restoreSpool(taken);
+        } else if (taken != null) {
+          taken.close();
         }
       }
     } catch (IOException e) {
       throw new SourceException.CopyRequired("its spooled changes cannot be read: " + e);
     }
-    return byteCount;
+    return !isPaused;
   }
 
   /** Frees the file, and makes the next replay fail with {@code reason}. */
@@ -108,12 +128,17 @@ final class ChangeBacklog {
     }
   }
 
+  private synchronized void restoreSpool(@Nullable TransactionSpool taken) {
+    spool = taken;
+  }
+
   private synchronized @Nullable TransactionSpool takeSpool() {
     if (abortReason != null) {
       throw new SourceException.CopyRequired(abortReason);
     }
     TransactionSpool taken = spool;
     spool = null;
+    spooledBytes = 0;
     return taken;
   }
 }

@@ -1,23 +1,29 @@
 package dev.candor.server.postgres;
 
 import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.MemberTree;
 import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.origin.Change;
+import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.StoredRecord;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.postgres.catalog.TableCollections;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Sizes changes for the limits on one write. A write delays the fences of all tables, and most of
- * its time goes to the indexes of its rows' collections (journal/collections.md).
+ * its time goes to the indexes of its rows' collections (journal/collections.md). Thread-safe.
  */
 final class ChangeWeigher {
-  /** About the size of the leaf that a change rewrites in each index. */
-  private static final int BYTES_PER_COLLECTION = 1 << 10;
+  /** Each index parses a member's former body. That costs as much as writing 1/8 of its bytes. */
+  private static final int FORMER_BYTES_DIVISOR = 8;
 
   private final List<WildcardPattern> memberPatterns;
+  private final Supplier<StoreSnapshot> snapshots;
 
-  ChangeWeigher(PostgresConfig config) {
+  ChangeWeigher(PostgresConfig config, Supplier<StoreSnapshot> snapshots) {
+    this.snapshots = snapshots;
     memberPatterns =
         config.tables().stream()
             .flatMap(table -> TableCollections.defineUnordered(table).stream())
@@ -25,15 +31,28 @@ final class ChangeWeigher {
             .toList();
   }
 
+  /** Reads the store if {@code change} is that of a collection's member. */
   long estimateBytes(Change change) {
-    return change.estimateBytes() + estimateIndexBytes(change.key());
+    if (countIndexes(change.key()) == 0) {
+      return change.estimateBytes();
+    }
+    try (StoreSnapshot view = snapshots.get()) {
+      return estimateBytes(change, StoredRecord.findSize(view, change.key()));
+    }
   }
 
-  long estimateIndexBytes(String key) {
-    long byteCount = 0;
+  /** {@code formerBytes} is the size of the record that {@code change} replaces. */
+  long estimateBytes(Change change, int formerBytes) {
+    return change.estimateBytes()
+        + countIndexes(change.key())
+            * (MemberTree.CHANGE_BYTES + formerBytes / FORMER_BYTES_DIVISOR);
+  }
+
+  private long countIndexes(String key) {
+    long indexCount = 0;
     for (int index = 0; index < memberPatterns.size(); index++) {
-      byteCount += memberPatterns.get(index).matches(key) ? BYTES_PER_COLLECTION : 0;
+      indexCount += memberPatterns.get(index).matches(key) ? 1 : 0;
     }
-    return byteCount;
+    return indexCount;
   }
 }

@@ -28,12 +28,14 @@ final class CollectionPublisher {
   private @Nullable List<CollectionDefinition> published;
 
   CollectionPublisher(SourceContext context, ShardWriter writer) throws InterruptedException {
-    for (PostgresConfig.Table table : context.config().tables()) {
-      definitionsByTable.put(table, TableCollections.defineUnordered(table));
-    }
     try (StoreSnapshot stored = writer.openSnapshot()) {
       initialCatalog = CollectionCatalog.load(stored);
       publishedSources = RowSources.loadSources(stored);
+    }
+    List<CollectionDefinition> stored =
+        initialCatalog.listDefinitions(CollectionCatalog.Source.TABLES);
+    for (PostgresConfig.Table table : context.config().tables()) {
+      definitionsByTable.put(table, TableCollections.defineWithheld(table, stored));
     }
     privateTables = context.privateTables();
   }

@@ -414,7 +414,13 @@ final class FollowedTable {
       if (!getMapper().getSignature().equals(copied)) {
         throw new SourceException.CopyRequired("it was altered during its last copy");
       }
-      backlog.replayChanges(transaction.createWithheldSink());
+      if (!transaction.replayBacklog(backlog)) {
+        startDeferral(transaction).prependBacklog(backlog);
+        hasSkippedMarker = true;
+        Objects.requireNonNull(copy).detachBacklog();
+        cancelCopy();
+        return;
+      }
       cancelCopy();
       transaction.setWithheld(mapping, null);
       misplacedRows.exchangeKeys(mapping);

@@ -110,7 +110,7 @@ public final class PostgresSource implements AutoCloseable {
                 leader,
                 authority,
                 status,
-                new ChangeWeigher(config),
+                new ChangeWeigher(config, leader.log()::openSnapshot),
                 privateTables),
             lastLoop);
     lastLoop = loop;

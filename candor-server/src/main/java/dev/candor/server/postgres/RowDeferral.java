@@ -16,7 +16,7 @@ final class RowDeferral {
   private final DeferredRowWriter writer;
 
   /** Completes once the withholding and every submitted change are sealed or discarded. */
-  private CompletableFuture<Void> tail = new CompletableFuture<>();
+  private CompletableFuture<Void> tail;
 
   /** The changes that follow the submitted ones. */
   private @Nullable ChangeBacklog backlog;
@@ -26,8 +26,13 @@ final class RowDeferral {
   /** {@code transaction} stores the withholding. */
   RowDeferral(DeferredRowWriter writer, TransactionBuffer transaction) {
     this.writer = writer;
-    CompletableFuture<Void> sealed = tail;
-    transaction.runWhenSealed(() -> sealed.complete(null));
+    tail = createSealedFuture(transaction);
+  }
+
+  /** Stores {@code earlier} before any appended change. */
+  void prependBacklog(ChangeBacklog earlier) {
+    backlog = earlier;
+    submitBacklog();
   }
 
   @SuppressWarnings("ReferenceEquality") // Each definition has its own mapper.
@@ -73,11 +78,14 @@ final class RowDeferral {
       return false;
     }
     tail.join(); // Throws if a task ended without a report.
-    if (backlog != null && backlog.getAppendedBytes() > ShardWriter.PART_BYTES) {
+    if (backlog != null && backlog.getSpooledBytes() > ShardWriter.PART_BYTES) {
       submitBacklog();
       return false;
-    } else if (backlog != null) {
-      backlog.replayChanges(transaction.createWithheldSink());
+    } else if (backlog != null && !transaction.replayBacklog(backlog)) {
+      // Unchanged TOAST values and collections make a change cost more than its bytes in the WAL.
+      tail = createSealedFuture(transaction);
+      submitBacklog();
+      return false;
     }
     return true;
   }
@@ -99,6 +107,12 @@ final class RowDeferral {
       backlog.abortBacklog("its table needs a copy");
     }
     return tail;
+  }
+
+  private static CompletableFuture<Void> createSealedFuture(TransactionBuffer transaction) {
+    CompletableFuture<Void> sealed = new CompletableFuture<>();
+    transaction.runWhenSealed(() -> sealed.complete(null));
+    return sealed;
   }
 
   private void submitBacklog() {

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It reads the table in an ordinary snapshot, which waits for no other table or database.
  * Meanwhile the stream's thread spools the table's changes. This thread replays those that the
- * snapshot did not show until few remain, and the stream's thread replays the rest at a fence.
+ * snapshot did not show until few remain, and the stream's thread replays the rest at a fence, or
+ * defers it.
  */
 final class TableCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableCopy.class);
@@ -90,6 +91,11 @@ final class TableCopy {
     return backlog;
   }
 
+  /** Keeps {@link #cancelCopy} from discarding the backlog. The copy must be complete. */
+  void detachBacklog() {
+    backlog = null;
+  }
+
   /** Returns whether the fence follows every transaction that the completed copy shows. */
   boolean isCompleteBefore(long fenceStartNanos) {
     return completionNanos < fenceStartNanos;
@@ -153,9 +159,11 @@ final class TableCopy {
         isSpooled = e instanceof SQLException;
         throw e;
       }
-      while (changes.replayChanges(copier) > ShardWriter.PART_BYTES) {
+      while (changes.getSpooledBytes() > ShardWriter.PART_BYTES) {
         reportActivity(cause + "; replaying its later changes");
+        changes.replayChanges(copier);
       }
+      changes.replayChanges(copier);
       copier.flushChanges();
       writer.awaitSealed();
       return true;

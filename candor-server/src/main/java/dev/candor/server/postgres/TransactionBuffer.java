@@ -5,6 +5,7 @@ import dev.candor.client.VersionVector;
 import dev.candor.core.delta.CommitTimes;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.core.origin.StoredRecord;
 import dev.candor.core.origin.Truncation;
 import dev.candor.core.origin.WithheldKeys;
 import dev.candor.server.config.KeyTemplate;
@@ -28,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  * withholds its tables, and a {@link RowDeferral} of each takes the remaining rows.
  */
 final class TransactionBuffer implements ChangeSink {
-  private static final int MAX_DELETED_KEY_COUNT = 100_000;
+  /** Bounds the search for all truncated keys to about 100,000 small records of any table. */
+  private static final long MAX_SCAN_WEIGHT = 64 << 20;
+
+  /** Bounds the changes that the stream's thread converts from one backlog at a fence. */
+  private static final long MAX_REPLAYED_BYTES = 16 << 20;
 
   private final SourceContext context;
   private final ShardWriter writer;
@@ -52,6 +57,7 @@ final class TransactionBuffer implements ChangeSink {
   private VersionVector dependencies = VersionVector.EMPTY;
   private long byteCount;
   private long deferredBytes;
+  private long remainingScanWeight = MAX_SCAN_WEIGHT;
   private final long maxByteCount;
   private boolean isLarge;
   private boolean hasContent;
@@ -167,29 +173,37 @@ final class TransactionBuffer implements ChangeSink {
   }
 
   /**
-   * Returns a sink for the rows of a table that this transaction releases. It may store them in
-   * earlier writes, so the transaction must have no other change.
+   * Adds the first changes of a withheld table's {@code backlog}. It may store them in earlier
+   * writes, so the transaction must have no other change.
+   *
+   * @return false if changes remain in {@code backlog}, which must then get no more
    */
-  ChangeSink createWithheldSink() {
-    return new ChangeSink() {
-      @Override
-      public void addChange(Change change) throws InterruptedException {
-        putChange(change);
-        if (byteCount > maxByteCount) {
-          writer.writeChanges(takeChanges(), List.of(), null);
-        }
-      }
+  boolean replayBacklog(ChangeBacklog backlog) throws InterruptedException {
+    var sink =
+        new ChangeSink() {
+          long replayedBytes;
 
-      @Override
-      public @Nullable Change findContent(String key) throws InterruptedException {
-        return TransactionBuffer.this.findContent(key);
-      }
+          @Override
+          public void addChange(Change change) throws InterruptedException {
+            long previousByteCount = byteCount;
+            putChange(change);
+            replayedBytes += Math.max(byteCount - previousByteCount, change.estimateBytes());
+            if (byteCount > maxByteCount) {
+              writer.writeChanges(takeChanges(), List.of(), null);
+            }
+          }
 
-      @Override
-      public void recordForeignRow(PostgresConfig.Table table, String key, boolean isPresent) {
-        misplacedRows.recordRow(table, key, isPresent);
-      }
-    };
+          @Override
+          public @Nullable Change findContent(String key) throws InterruptedException {
+            return TransactionBuffer.this.findContent(key);
+          }
+
+          @Override
+          public void recordForeignRow(PostgresConfig.Table table, String key, boolean isPresent) {
+            misplacedRows.recordRow(table, key, isPresent);
+          }
+        };
+    return backlog.replayWhile(sink, () -> sink.replayedBytes < MAX_REPLAYED_BYTES);
   }
 
   @Override
@@ -204,26 +218,15 @@ final class TransactionBuffer implements ChangeSink {
    * @return whether a {@link TruncationSweep} must follow
    */
   boolean deleteKeys(KeyTemplate template) throws InterruptedException {
-    List<String> keys;
-    // The snapshot also seals the earlier writes, whose ticks are then below a truncation's.
-    try (StoreSnapshot view = writer.openSnapshot()) {
-      keys =
-          ShardWriter.streamKeyIds(view, template)
-              .map(Map.Entry::getKey)
-              .limit(MAX_DELETED_KEY_COUNT + 1)
-              .toList();
-    }
     changes.keySet().removeIf(template::matches);
     byteCount = changes.values().stream().mapToLong(context.weigher()::estimateBytes).sum();
-    if (keys.size() > MAX_DELETED_KEY_COUNT
-        || keys.stream().mapToLong(context.weigher()::estimateIndexBytes).sum() > maxByteCount) {
+    List<Change> deletes = listDeletes(template);
+    if (deletes == null) {
       truncatedTemplates.add(template);
       finalChanges.add(Truncation.createStart(template.formatWildcards()));
       return true;
     }
-    for (String key : keys) {
-      addChange(Change.createDelete(key));
-    }
+    deletes.forEach(this::addChange);
     return false;
   }
 
@@ -278,6 +281,7 @@ final class TransactionBuffer implements ChangeSink {
   boolean isEmpty() {
     return changes.isEmpty()
         && finalChanges.isEmpty()
+        && sealActions.isEmpty()
         && dependencies.isEmpty()
         && withheldPatterns.isEmpty();
   }
@@ -309,6 +313,29 @@ final class TransactionBuffer implements ChangeSink {
     return reason == null
         ? WithheldKeys.createRelease(pattern)
         : WithheldKeys.createWithholding(pattern, reason);
+  }
+
+  /** Returns null if the keys are too costly to find, or their deletes do not fit the buffer. */
+  private @Nullable List<Change> listDeletes(KeyTemplate template) throws InterruptedException {
+    List<Change> deletes = new ArrayList<>();
+    long[] remainingBytes = {maxByteCount - byteCount};
+    // The snapshot also seals the earlier writes, whose ticks are then below a truncation's.
+    try (StoreSnapshot view = writer.openSnapshot()) {
+      remainingScanWeight =
+          StoredRecord.scanSizes(
+              view,
+              template.getPrefix(),
+              remainingScanWeight,
+              (key, recordBytes) -> {
+                if (template.matches(key)) {
+                  deletes.add(Change.createDelete(key));
+                  remainingBytes[0] -=
+                      context.weigher().estimateBytes(deletes.getLast(), recordBytes);
+                }
+                return remainingBytes[0] >= 0;
+              });
+      return remainingScanWeight > 0 ? deletes : null;
+    }
   }
 
   private boolean addDependency(Version version, boolean mayWait) throws InterruptedException {

@@ -30,6 +30,18 @@ class BatchBudgetTest {
     assertThatThrownBy(() -> reserveBatch(30, 1)).isInstanceOf(ProblemException.class);
   }
 
+  @Test
+  void membersOfCollectionsCountWithTheirIndex() {
+    BatchBudget.Reservation reservation = reserveBatch(100_000, 11_000);
+    assertThatThrownBy(() -> reservation.setMemberCount(11_000, 11_000))
+        .isInstanceOfSatisfying(
+            ProblemException.class, e -> assertThat(e.getProblem().status().code()).isEqualTo(413));
+
+    reservation.setMemberCount(11_000, 900);
+
+    assertThatThrownBy(() -> reserveBatch(200_000, 1)).isInstanceOf(ProblemException.class);
+  }
+
   private BatchBudget.Reservation reserveBatch(int bodyBytes, int lineCount) {
     BatchBudget.Reservation reservation = budget.reserveBody(bodyBytes);
     for (int count = 1; count <= lineCount; count++) {

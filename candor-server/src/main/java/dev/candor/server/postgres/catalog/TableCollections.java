@@ -26,6 +26,31 @@ public final class TableCollections {
         .toList();
   }
 
+  /**
+   * Like {@link #defineUnordered}, but takes each of {@code stored} that differs only in what the
+   * table's columns decide. Its index then outlasts a copy.
+   */
+  public static List<CollectionDefinition> defineWithheld(
+      PostgresConfig.Table mapping, List<CollectionDefinition> stored) {
+    List<CollectionDefinition> definitions = new ArrayList<>();
+    for (CollectionConfig collection : mapping.collections()) {
+      definitions.add(
+          stored.stream()
+              .filter(
+                  definition ->
+                      definition.rows() != null
+                          && definition.equals(
+                              createDefinition(
+                                  mapping,
+                                  collection,
+                                  definition.rows().order(),
+                                  definition.rows().problem())))
+              .findAny()
+              .orElseGet(() -> createDefinition(mapping, collection, List.of(), null)));
+    }
+    return definitions;
+  }
+
   /** A collection that does not fit {@code table} is refused, and the table is still served. */
   public static List<CollectionDefinition> define(TableSchema table) {
     Map<String, TableSchema.Column> columnsByName =

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowMapper {
   static final String CONTENT_TYPE = "application/json";
 
+  /** The {@link #formatRowId} of a row with an omitted partition column. It is no JSON member. */
+  static final String UNKNOWN_ROW_ID = "?";
+
   /** What the mappers of one shard share. */
   public record Context(
       int shard, ToIntFunction<String> placement, BiConsumer<DataError, String> errorListener) {}
@@ -88,7 +91,8 @@ public final class RowMapper {
     output.clear();
     for (int index = 0; index < bodyIndexes.length; index++) {
       output.writeByte(index == 0 ? '{' : ',');
-      byte[] text = row.values().get(bodyIndexes[index]);
+      boolean isUnchanged = row.unchangedColumns().get(bodyIndexes[index]);
+      byte[] text = isUnchanged ? null : row.values().get(bodyIndexes[index]);
       boolean isArray = !table.columns().get(index).delimiters().isEmpty();
       int maxLength = isArray ? RowEncoding.MAX_ARRAY_LITERAL_BYTES : Value.MAX_BODY_BYTES;
       if (output.size() + (text == null ? 0 : text.length) > maxLength) {
@@ -98,7 +102,7 @@ public final class RowMapper {
             key,
             DataError.INVALID_ENCODING,
             "is not UTF-8 in column " + table.columns().get(index).quotedName());
-      } else if (!row.unchangedColumns().get(bodyIndexes[index])) {
+      } else if (!isUnchanged) {
         writeMember(index, text);
       } else if (previousBody != null) {
         copyMember(previousBody, index);
@@ -125,6 +129,9 @@ public final class RowMapper {
   String formatRowId(Tuple row) {
     output.clear();
     for (int index : partitionMemberIndexes) {
+      if (row.isOmitted(bodyIndexes[index])) {
+        return UNKNOWN_ROW_ID;
+      }
       writeMember(index, row.values().get(bodyIndexes[index]));
     }
     return new String(output.toByteArray(), StandardCharsets.UTF_8);

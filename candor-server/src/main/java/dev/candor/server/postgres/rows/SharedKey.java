@@ -57,6 +57,10 @@ public final class SharedKey {
    */
   @Nullable Change removeRow(Tuple row, @Nullable Tuple replacement) {
     String rowId = mapper.formatRowId(row);
+    if (rowId.equals(RowMapper.UNKNOWN_ROW_ID)
+        || rowsById.keySet().stream().anyMatch(id -> id.startsWith(RowMapper.UNKNOWN_ROW_ID))) {
+      throw new SourceException.CopyRequired("an oversized row with a large partition key changed");
+    }
     List<String> ids =
         rowsById.keySet().stream().filter(id -> id.stripTrailing().equals(rowId)).toList();
     if (ids.size() > 1 && mapper.hasAmbiguousKeys()) {

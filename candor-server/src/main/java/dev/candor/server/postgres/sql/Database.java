@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import org.postgresql.Driver;
@@ -46,6 +47,7 @@ public final class Database {
   private static final int TIMEOUT_SECONDS = 5;
 
   private final String publicationName;
+  private final List<Set<String>> columnSets;
   private volatile String url;
   private volatile List<String> selectedHosts;
 
@@ -56,6 +58,8 @@ public final class Database {
     url = addTlsDefault(config.shards().get(shard));
     selectedHosts = listHosts();
     publicationName = "candor_" + config.name() + "_" + shard;
+    columnSets =
+        config.tables().stream().map(table -> Set.copyOf(table.columns())).distinct().toList();
   }
 
   /** Returns a name that needs no quoting. The Java client reads the shard from it. */
@@ -176,7 +180,7 @@ public final class Database {
         : new SQLException("none of the hosts " + selectedHosts + " is a primary");
   }
 
-  private static SqlConnection openConnection(
+  private SqlConnection openConnection(
       String url, Properties properties, Function<SqlConnection, String> settings)
       throws SQLException {
     PGProperty.APPLICATION_NAME.set(properties, "candor");
@@ -215,7 +219,7 @@ public final class Database {
               + "; COMMIT");
       connection.loadRowEncoding();
       connection.execute(settings.apply(connection));
-      ValueTruncator.install(connection, PGProperty.REPLICATION.isPresent(properties));
+      ValueTruncator.install(connection, PGProperty.REPLICATION.isPresent(properties), columnSets);
       return connection;
     } catch (SQLException e) {
       connection.close();

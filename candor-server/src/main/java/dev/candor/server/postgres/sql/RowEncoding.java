@@ -108,9 +108,9 @@ public final class RowEncoding {
     return isAmbiguous;
   }
 
-  /** Converts one value. One that the {@link ValueTruncator} has cut stays over every limit. */
+  /** Converts one value. */
   public byte[] toUtf8(byte[] text) {
-    if (sequencesByCode.isEmpty() || text.length > MAX_ARRAY_LITERAL_BYTES) {
+    if (sequencesByCode.isEmpty()) {
       return text;
     }
     var output = new ByteArrayOutputStream(text.length);

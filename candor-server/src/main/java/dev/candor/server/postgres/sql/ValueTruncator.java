@@ -1,5 +1,8 @@
 package dev.candor.server.postgres.sql;
 
+import dev.candor.server.postgres.wal.Tuple;
+import dev.candor.server.postgres.wal.WalDecoder;
+import dev.candor.server.postgres.wal.WalMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -8,6 +11,10 @@ import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
@@ -15,9 +22,9 @@ import org.postgresql.core.QueryExecutorBase;
 import org.postgresql.core.VisibleBufferedInputStream;
 
 /**
- * Filters the messages of a server, and cuts each column of a COPY or replication stream to one
- * byte more than {@code RowMapper} accepts. The driver allocates whole messages, which can have 1
- * GB.
+ * Filters the messages of a server, and replaces the values of a large COPY line or replication
+ * message that exceed its {@link RowBudget} by {@link Tuple#OMITTED_MARKER}. The driver allocates
+ * whole messages, which can have 1 GB.
  */
 final class ValueTruncator extends InputStream {
   private static final int MAX_VALUE_BYTES = RowEncoding.MAX_ARRAY_LITERAL_BYTES + 1;
@@ -31,18 +38,31 @@ final class ValueTruncator extends InputStream {
   private static final long BLOCKED_READ_NANOS = 10_000;
   private static final long ACCUMULATION_NANOS = 300_000;
 
+  private static final List<Set<String>> ALL_COLUMNS = List.of(Set.of());
+
   private final DataInputStream input;
+  private final RowEncoding encoding;
+  private final List<Set<String>> columnSets;
+  private final Map<Long, WalMessage.Relation> relationsByOid = new HashMap<>();
   private final boolean isReplication;
   private ByteBuffer message = ByteBuffer.allocate(0);
   private boolean isInStreamedBlock;
 
-  private ValueTruncator(InputStream input, boolean isReplication) {
+  /** For {@code columnSets}, see {@link RowBudget}. */
+  ValueTruncator(
+      InputStream input,
+      boolean isReplication,
+      RowEncoding encoding,
+      List<Set<String>> columnSets) {
+    this.encoding = encoding;
+    this.columnSets = columnSets;
     this.input = new DataInputStream(input);
     this.isReplication = isReplication;
   }
 
   /** The driver has no limit for CopyData, and no public hook above TLS. */
-  static void install(SqlConnection connection, boolean isReplication) {
+  static void install(
+      SqlConnection connection, boolean isReplication, List<Set<String>> columnSets) {
     try {
       Field streamField = QueryExecutorBase.class.getDeclaredField("pgStream");
       Field inputField = PGStream.class.getDeclaredField("pgInput");
@@ -51,7 +71,11 @@ final class ValueTruncator extends InputStream {
           streamField.get(((BaseConnection) connection.getDriverApi()).getQueryExecutor());
       var filtered =
           new VisibleBufferedInputStream(
-              new ValueTruncator((InputStream) inputField.get(stream), isReplication),
+              new ValueTruncator(
+                  (InputStream) inputField.get(stream),
+                  isReplication,
+                  connection.getRowEncoding(),
+                  columnSets),
               BUFFER_BYTES);
       filtered.setTimeoutRequested(true);
       ((VisibleBufferedInputStream) inputField.get(stream)).setTimeoutRequested(true);
@@ -137,19 +161,43 @@ final class ValueTruncator extends InputStream {
     if (isReplication && type == 'd' && length > WAL_HEADER_BYTES && body[0] == 'w') {
       isInStreamedBlock =
           body[WAL_HEADER_BYTES] == 'S' || (isInStreamedBlock && body[WAL_HEADER_BYTES] != 'E');
+      if (body[WAL_HEADER_BYTES] == 'R') {
+        recordRelation(body);
+      }
     }
     return body;
   }
 
+  private void recordRelation(byte[] body) {
+    int offset = WAL_HEADER_BYTES + 1 + (isInStreamedBlock ? Integer.BYTES : 0);
+    WalMessage.Relation relation =
+        WalDecoder.decodeRelation(ByteBuffer.wrap(body, offset, body.length - offset), encoding);
+    relationsByOid.put(relation.oid(), relation);
+  }
+
   private void truncateCopyLine(int length, ByteArrayOutputStream output) throws IOException {
+    var budget = new RowBudget(ALL_COLUMNS); // A COPY selects only served columns.
+    var value = new ByteArrayOutputStream();
     int valueLength = 0;
     boolean isEscaping = false;
     for (int index = 0; index < length; index++) {
       byte octet = input.readByte();
-      valueLength = octet == '\t' || octet == '\n' ? 0 : valueLength + (isEscaping ? 0 : 1);
+      if (octet == '\t' || octet == '\n') {
+        if (budget.tryReserve("", valueLength)) {
+          value.writeTo(output);
+        } else {
+          output.write('\\');
+          output.write(Tuple.OMITTED_MARKER);
+        }
+        output.write(octet);
+        value.reset();
+        valueLength = 0;
+        continue;
+      }
+      valueLength += isEscaping ? 0 : 1;
       isEscaping = octet == '\\' && !isEscaping;
       if (valueLength <= MAX_VALUE_BYTES) {
-        output.write(octet);
+        value.write(octet);
       }
     }
   }
@@ -160,14 +208,12 @@ final class ValueTruncator extends InputStream {
     output.write(readBytes(isInStreamedBlock ? Integer.BYTES : 0));
     switch (type) {
       case 'I', 'U', 'D' -> {
-        output.writeInt(input.readInt()); // relation
+        int oid = input.readInt();
+        output.writeInt(oid);
+        WalMessage.Relation relation = relationsByOid.get(Integer.toUnsignedLong(oid));
         for (int skippedBytes = 0; output.size() + skippedBytes < length; ) {
           copyByte(output); // old or new
-          int columnCount = input.readShort();
-          output.writeShort(columnCount);
-          for (int index = 0; index < columnCount; index++) {
-            skippedBytes += copyByte(output) == 't' ? truncateValue(output) : 0;
-          }
+          skippedBytes += truncateTuple(relation == null ? List.of() : relation.columns(), output);
         }
       }
       case 'M' -> {
@@ -188,13 +234,32 @@ final class ValueTruncator extends InputStream {
   }
 
   /** Returns how many bytes it has skipped. */
-  private int truncateValue(DataOutputStream output) throws IOException {
-    int length = input.readInt();
-    byte[] value = readBytes(Math.min(length, MAX_VALUE_BYTES));
-    output.writeInt(value.length);
-    output.write(value);
-    input.skipNBytes(length - value.length);
-    return length - value.length;
+  private int truncateTuple(List<WalMessage.Column> columns, DataOutputStream output)
+      throws IOException {
+    int columnCount = input.readShort();
+    output.writeShort(columnCount);
+    // The last description may be that of another open transaction.
+    boolean hasNames = columnCount == columns.size();
+    var budget = new RowBudget(hasNames ? columnSets : ALL_COLUMNS);
+    int skippedBytes = 0;
+    for (int index = 0; index < columnCount; index++) {
+      byte kind = input.readByte();
+      if (kind != 't') {
+        output.write(kind);
+        continue;
+      }
+      int length = input.readInt();
+      if (budget.tryReserve(hasNames ? columns.get(index).name() : "", length)) {
+        output.write(kind);
+        output.writeInt(length);
+        output.write(readBytes(length));
+      } else {
+        output.write(Tuple.OMITTED_MARKER);
+        input.skipNBytes(length);
+        skippedBytes += Integer.BYTES + length;
+      }
+    }
+    return skippedBytes;
   }
 
   private byte copyByte(DataOutputStream output) throws IOException {

@@ -30,6 +30,11 @@ public final class WalDecoder {
     }
   }
 
+  /** {@code input} is at the OID of a Relation message. */
+  public static WalMessage.Relation decodeRelation(ByteBuffer input, RowEncoding encoding) {
+    return new WalDecoder(input, encoding).readRelation();
+  }
+
   static boolean isRelation(ByteBuffer input) {
     return input.get(input.position()) == 'R';
   }
@@ -88,7 +93,7 @@ public final class WalDecoder {
     return new WalMessage.StreamCommit(xid, new WalMessage.Begin(commitLsn, input.getLong(), xid));
   }
 
-  private WalMessage readRelation() {
+  private WalMessage.Relation readRelation() {
     long oid = readOid();
     readString(); // schema
     readString(); // name
@@ -139,6 +144,9 @@ public final class WalDecoder {
       byte kind = input.get();
       if (kind == 'u') {
         unchangedColumns.set(values.size());
+      } else if (kind == Tuple.OMITTED_MARKER) {
+        values.add(Tuple.OMITTED_VALUE);
+        continue;
       } else if (kind != 't' && kind != 'n') {
         throw new SourceException("pgoutput sent the unknown column kind " + kind);
       }
