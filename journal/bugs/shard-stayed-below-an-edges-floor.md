@@ -8,6 +8,6 @@
 
 **Fix.** An edge that has a live lease of a shard over 1,000 ticks below its floor sends `SeenPosition` to that shard's origins itself.
 
-**Test.** `ShardBelowFloorTest`.
+**Test.** `OutageReadTest.everyEdgeServesAShardThatStartsBelowItsFloor`.
 
 **Cost.** Up to two datagrams a second from such an edge to each replica, until the ticks have jumped. An edge that reaches no origin of that shard still depends on another edge with the same floor.

@@ -109,6 +109,36 @@ class OutageReadTest {
     assertThat(results).singleElement().isInstanceOf(PageResult.Served.class);
   }
 
+  /** Only edges that subscribe to no origin have seen the ticks of a stopped shard's fast clock. */
+  @Test
+  void everyEdgeServesAShardThatStartsBelowItsFloor() {
+    cluster.getShards().forEach(shard -> shard.killReplica(shard.getHosts().getFirst()));
+    SimulatedShard fastShard = cluster.getShards().getLast();
+    Host fastHost = fastShard.getHosts().getFirst();
+    fastHost.getHostClock().stepWallClock(3_600 * SECOND);
+    fastShard.startReplica(fastHost);
+    cluster.getScheduler().runFor(10 * SECOND);
+    fastShard.killReplica(fastHost);
+    for (SimulatedEdge edge : cluster.getEdges()) {
+      if (edge.getNode().getDisseminator().getStatus().stripes().getFirst().isGateway()) {
+        edge.killNode();
+        edge.startNode();
+      }
+    }
+    cluster.getScheduler().runFor(40 * SECOND);
+    SimulatedShard shard = cluster.getShards().getFirst();
+    shard.startReplica(shard.getHosts().getFirst());
+    cluster.getScheduler().runFor(10 * SECOND);
+
+    List<ReadResult> results = new ArrayList<>();
+    for (SimulatedEdge edge : cluster.getEdges()) {
+      edge.readKeys(new ReadRequest(List.of(findKey(0)), List.of()), results::add);
+    }
+    cluster.getScheduler().runFor(2 * SECOND);
+
+    assertThat(results).hasSize(8).hasOnlyElementsOfType(ReadResult.Served.class);
+  }
+
   private void cutLinks(BiPredicate<Host, Host> selector) {
     cluster.getNetwork().injectFault(new LinkFault(selector, new LinkFault.Cut()), 20 * SECOND);
     cluster.getScheduler().runFor(10 * SECOND);
