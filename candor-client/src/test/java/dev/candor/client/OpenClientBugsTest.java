@@ -47,9 +47,6 @@ class OpenClientBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A first range of over 240,000 ticks leaves no tick for a repeat",
-      withExceptions = AssertionError.class)
   void largeWriteWithALongTimeoutIsRepeatedAfterAnUnknownOutcome() {
     node.addAnswer(504, "").addVersion(200, "0:" + ScriptedNode.INITIAL_TICK + ":0");
     Map<String, byte[]> bodies =
