@@ -13,3 +13,5 @@ Found by a model that tested access control and wrote none of the code.
 **Test.** `ForwardingSecurityIT`.
 
 **Cost.** Forwarding bypasses `shards[].url`. With `http.tls: false`, an upgraded origin cannot forward to one that is not.
+
+**Independent test.** A model that wrote none of the fix forwarded batches between two shards of three replicas with host names, while leaders were stopped and killed. It did so with `http.tls: false` and a `shards[].url`, with a `url` that never answers, with a public certificate, and with four origins of 0.10.0 under default TLS. The first and last runs also replaced the CA. Every batch got 200, and nothing connected to a `url`.

@@ -13,3 +13,5 @@ Found by models that tested access control and the clients, and wrote none of th
 **Test.** `PathAmbiguityTest`. The cases of `AccessControlTest` with a reading on another route expected 401 or 403, and now expect 400.
 
 **Cost.** A path with `%2F` in a `*` segment is refused if the decoded path has a different route or none; such a route needs a final `**`.
+
+**Independent test.** A model that wrote none of the fix sent 40,000 random spellings of private and blocked paths through an edge to nginx. None returned a private file. It noticed a cost that the changelog lacked: with `/cart` before a `/**` that has `cache_with_cookies`, `/cart/` and `/Cart` now get 400.

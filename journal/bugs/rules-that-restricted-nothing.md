@@ -11,3 +11,5 @@ Found by models that tested access control and tried the public bug reports of s
 **Test.** `IneffectiveRulesTest`.
 
 **Cost.** Such settings no longer start. A literal segment that begins with `:`, or is in parentheses, can be matched only by a wildcard.
+
+**Independent test.** A model that wrote none of the fix checked 40 lists of routes. `<id>.json`, `[id].json` and `[0-9]+` still passed, because brackets had to enclose the whole segment. They are now refused anywhere in it (`IneffectiveRulesTest`). `$id`, `user-:id` and `.+` still pass: real paths have such text, as `$metadata` and `items:search` do, and an escape would name another key.

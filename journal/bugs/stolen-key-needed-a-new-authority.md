@@ -13,3 +13,5 @@ Recorded by the project as a limit of its threat model.
 **Remainder.** Before the theft is known, the thief's handshake is the edge's own, and no node can tell them apart. Clients do not read the list.
 
 **Cost.** One setting. An unreadable list may revoke any key, so it cuts its node off (`unreadableFileDoesNotHideARevocation`).
+
+**Independent test.** A model that wrote none of the fix revoked one of three replicas and one of three edges. Writes and the other edges went on. The revoked edge got new values until about 60 s later, and then refused reads.

@@ -1,15 +1,23 @@
 package dev.candor.cli.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.SeparateEdge;
 import dev.candor.server.config.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,6 +93,42 @@ class PendingReloadIT {
           .atMost(Duration.ofSeconds(60))
           .until(() -> edge.getAdmin("/metrics").body().contains("candor_reload_failed 0"));
       assertThat(edge.get(KEY).statusCode()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void pendingRouteEndsADownload() throws Exception {
+    CompletableFuture<Void> testEnd = new CompletableFuture<>();
+    HttpServer application =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    application.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().set("Cache-Control", "no-store");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write('x');
+          exchange.getResponseBody().flush();
+          testEnd.join();
+        });
+    application.start();
+    String settings =
+        jwtSettings
+            + "routes: [{path: /export, access: ACCESS, upstream: 'http://127.0.0.1:%d', response_timeout: 100s}, {path: /**, access: public}]\n"
+                .formatted(application.getAddress().getPort());
+    try (SeparateEdge edge =
+            startEdge("region: download\n" + settings.replace("ACCESS", "public"));
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), edge.getHttpPort())) {
+      client.setSoTimeout(30_000);
+      client.getOutputStream().write("GET /export HTTP/1.1\r\nHost: site\r\n\r\n".getBytes(UTF_8));
+      assertThat(new String(client.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+
+      reloadSettings(edge, "regoin: download\n" + settings.replace("ACCESS", "jwt"));
+
+      Throwable error = catchThrowable(() -> client.getInputStream().readAllBytes());
+      assertThat(error instanceof SocketTimeoutException).as("the connection is open").isFalse();
+    } finally {
+      testEnd.complete(null);
+      application.stop(0);
     }
   }
 

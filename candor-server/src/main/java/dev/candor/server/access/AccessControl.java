@@ -28,6 +28,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -72,6 +73,8 @@ public final class AccessControl implements AutoCloseable {
 
   /** The routes of a reload that is not applied yet. A request must pass them too. */
   private volatile @Nullable RouteTable pendingRoutes;
+
+  private final AtomicInteger pendingRevision = new AtomicInteger();
 
   /** The part of {@link #bodyPolicy} that belongs to {@link #routes}. */
   private BodyPolicy appliedBodyPolicy;
@@ -154,6 +157,12 @@ public final class AccessControl implements AutoCloseable {
   public void setPendingRoutes(List<RouteConfig> configs, @Nullable PostgresConfig postgres) {
     bodyPolicy = new BodyPolicy(configs, postgres, allowsAnonymous, appliedBodyPolicy);
     pendingRoutes = createTable(configs, postgres);
+    pendingRevision.incrementAndGet();
+  }
+
+  /** Returns the number of completed calls of {@link #setPendingRoutes}. */
+  public int getPendingRevision() {
+    return pendingRevision.get();
   }
 
   /** Returns why credential files are not in force. */
@@ -308,8 +317,7 @@ public final class AccessControl implements AutoCloseable {
       if ((pendingPrincipal != null && !pendingPrincipal.equals(principal))
           || (applied != null
               && next != null
-              && next.isProxied()
-              && !applied.sharesNoMoreThan(next.config()))) {
+              && !(next.isProxied() && applied.sharesNoMoreThan(next.config())))) {
         throw createPendingRefusal();
       }
     }

@@ -25,7 +25,7 @@ public final class PathPattern {
 
   /** A variable, a regular expression or a query, as other routers write them. */
   private static final Pattern FOREIGN_SYNTAX =
-      Pattern.compile(":\\w.*|<.*>|\\[.*]|\\(.*\\)|.*\\?.*");
+      Pattern.compile(":\\w.*|\\(.*\\)|.*(<.*>|\\[.*]|\\?).*");
 
   private final String text;
   private final List<String> segments;

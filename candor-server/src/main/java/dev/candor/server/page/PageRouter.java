@@ -106,6 +106,8 @@ final class PageRouter {
     }
     String forwardedPath =
         !path.equals(rawPath) && AMBIGUOUS_SPELLING.matcher(rawPath).find() ? path : rawPath;
+    // Read before the check, because pending routes can change during it.
+    int checkedRevision = getRevision();
     long checkMillis = access.getCheckMillis();
     String principal = access.checkPath(path, forwardedPath, getAuthorization(exchange, route));
     String query = exchange.getTarget().substring(rawPath.length());
@@ -124,7 +126,7 @@ final class PageRouter {
         path,
         forwardedPath + query,
         principal,
-        revision.get(),
+        checkedRevision,
         checkMillis,
         access.createOriginCheck(List.of(path), exchange.getHeaders()));
   }
@@ -134,12 +136,17 @@ final class PageRouter {
    * JWT that has expired since the request's arrival still counts.
    */
   @Nullable RoutedRequest updateRoute(RoutedRequest routed) {
-    if (routed.revision() == revision.get()) {
+    if (routed.revision() == getRevision()) {
       return routed;
     }
     return access
         .callAsOf(routed.checkMillis(), () -> Optional.ofNullable(routeRequest(routed.exchange())))
         .orElse(null);
+  }
+
+  /** Returns a number that grows with each applied or pending reload. */
+  private int getRevision() {
+    return revision.get() + access.getPendingRevision();
   }
 
   @Nullable RouteConfig findUpstreamRoute(String path) {

@@ -586,6 +586,19 @@ class AccessControlTest {
         .containsOnly("allowed");
   }
 
+  @Test
+  void refusesAPageWhosePendingRouteHasNoUpstream() {
+    String catchAll = "{path: /**, access: public, upstream: 'http://localhost:1'}";
+    reloadRoutes(catchAll);
+    access.setPendingRoutes(
+        ConfigLoader.parse("routes: [{path: /internal/**, access: public}, " + catchAll + "]")
+            .routes(),
+        null);
+
+    assertThat(getReadVerdict("/internal/report", null)).isEqualTo("503 reload_pending");
+    assertThat(getReadVerdict("/news", null)).isEqualTo("allowed");
+  }
+
   private AccessControl createAccess(String yaml) {
     return new AccessControl(
         ConfigLoader.parse(yaml.replace("DIR", directory.toString())), () -> now);

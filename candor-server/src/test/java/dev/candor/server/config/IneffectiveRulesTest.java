@@ -27,6 +27,9 @@ class IneffectiveRulesTest {
           routes[0].path  | {path: '/a/:id/**', access: jwt, APP}
           routes[0].path  | {path: '/a/<int:id>', access: jwt, APP}
           routes[0].path  | {path: '/a/[id]', access: jwt, APP}
+          routes[0].path  | {path: '/a/<id>.json', access: jwt, APP}
+          routes[0].path  | {path: '/a/report-[id].pdf', access: jwt, APP}
+          routes[0].path  | {path: '/a/[0-9]+', access: jwt, APP}
           routes[0].path  | {path: '/a/([0-9]+)', access: jwt, APP}
           routes[0].path  | {path: '/a?admin=1', access: jwt, APP}
           """)
