@@ -1,31 +1,12 @@
-import assert, { AssertionError } from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import assert from "node:assert/strict";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { CandorClient } from "../src/index.js";
 import { normalizeKey } from "../src/keys.js";
+import { testExpectedFailure } from "./expected-failure.js";
 import { formatEvent, sendProblem, startNode } from "./mock-node.js";
 
 const TICK_FIELDS = { "Candor-Tick": "40000", "Candor-Shard-Count": "6" };
-
-/** Adds the test of a known issue. It passes only while `body` throws an `AssertionError`. */
-function testExpectedFailure(
-  name: string,
-  reason: string,
-  body: (context: TestContext) => Promise<void> | void,
-): void {
-  test(`expected to fail: ${name}`, async (context) => {
-    try {
-      await body(context);
-    } catch (error) {
-      if (!(error instanceof AssertionError)) {
-        throw error;
-      }
-      context.diagnostic(`${reason}: ${error.message}`);
-      return;
-    }
-    throw new Error("the test passed; make it an ordinary one, and remove its known issue");
-  });
-}
 
 testExpectedFailure(
   "a read outlasts its attempt timeout while its body arrives",
@@ -46,32 +27,26 @@ testExpectedFailure(
   },
 );
 
-testExpectedFailure(
-  "a large write with a long timeout is repeated after an unknown outcome",
-  "a first range of over 240,000 ticks leaves no tick for a repeat",
-  async (context) => {
-    const ranges: number[][] = [];
-    const origin = await startNode(context, (request, response) => {
-      const ticks = String(request.headers["candor-ticks"]);
-      request.resume().on("end", () => {
-        if (ticks === "1-0") {
-          sendProblem(response, 503, "write_expired", TICK_FIELDS);
-        } else if (ranges.push(ticks.split("-").map(Number)) === 1) {
-          response.writeHead(504).end();
-        } else {
-          response.writeHead(200, { "Candor-Version": "0:40000:0" }).end();
-        }
-      });
+test("a large write with a long timeout is repeated after an unknown outcome", async (context) => {
+  const ranges: number[][] = [];
+  const origin = await startNode(context, (request, response) => {
+    const ticks = String(request.headers["candor-ticks"]);
+    request.resume().on("end", () => {
+      if (ticks === "1-0") {
+        sendProblem(response, 503, "write_expired", TICK_FIELDS);
+      } else if (ranges.push(ticks.split("-").map(Number)) === 1) {
+        response.writeHead(504).end();
+      } else {
+        response.writeHead(200, { "Candor-Version": "0:40000:0" }).end();
+      }
     });
-    await new CandorClient({ origins: [origin], timeoutMs: 600_000 })
-      .openSession()
-      .writeBatch(
-        Array.from({ length: 13 }, (_, index) => [`/${index}`, "x".repeat(1e6)] as const),
-      );
-    const [minTick = NaN, maxTick = NaN] = ranges[1] ?? [];
-    assert.ok(minTick <= Math.min(maxTick, 100_000), `the repeat has ticks ${minTick}-${maxTick}`);
-  },
-);
+  });
+  await new CandorClient({ origins: [origin], timeoutMs: 600_000 })
+    .openSession()
+    .writeBatch(Array.from({ length: 13 }, (_, index) => [`/${index}`, "x".repeat(1e6)] as const));
+  const [minTick = NaN, maxTick = NaN] = ranges[1] ?? [];
+  assert.ok(minTick <= Math.min(maxTick, 100_000), `the repeat has ticks ${minTick}-${maxTick}`);
+});
 
 testExpectedFailure(
   "silent origins of other shards do not fail a browser's write",
