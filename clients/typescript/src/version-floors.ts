@@ -23,25 +23,28 @@ export class VersionFloors {
   readonly #floorsByKey = new Map<string, Floor>();
   /** Those of the keys one segment below, which apply if the watched key is a collection. */
   readonly #floorsByParent = new Map<string, Floor>();
+  /** Those of the present keys that were read one segment below, which may also be rows. */
+  readonly #readFloorsByParent = new Map<string, Floor>();
 
   constructor(normalizedKeys: readonly string[]) {
     this.#watchedKeys = new Set(normalizedKeys);
   }
 
   recordReads(entries: readonly Entry[]): void {
-    for (const { key, version } of entries) {
+    for (const { key, version, isPresent } of entries) {
       this.#raiseFloor(this.#floorsByKey, key, version);
+      if (isPresent && this.#watchedKeys.has(getParent(key))) {
+        this.#raiseFloor(this.#readFloorsByParent, getParent(key), clearIndexes(version));
+      }
     }
   }
 
   /** Takes the versions of a write, or of a batch, whose lines share only their shard's tick. */
   recordWrite(keys: readonly string[], versions: string): void {
-    const ticks = parseVersions(versions)
-      .map(({ shard, tick }) => `${shard}:${tick}:0`)
-      .join();
+    const ticks = clearIndexes(versions);
     for (const key of keys) {
       this.#raiseFloor(this.#floorsByKey, key, ticks);
-      this.#raiseFloor(this.#floorsByParent, key.slice(0, key.lastIndexOf("/")), ticks);
+      this.#raiseFloor(this.#floorsByParent, getParent(key), ticks);
     }
   }
 
@@ -50,8 +53,15 @@ export class VersionFloors {
     return entries.some(
       (entry) =>
         isBelow(entry, this.#floorsByKey.get(entry.key), nowMs) ||
-        (entry.contentType === COLLECTION_TYPE &&
-          isBelow(entry, this.#floorsByParent.get(entry.key), nowMs)),
+        (entry.contentType === COLLECTION_TYPE && this.#isBelowMember(entry, nowMs)),
+    );
+  }
+
+  #isBelowMember(collection: Entry, nowMs: number): boolean {
+    return (
+      isBelow(collection, this.#floorsByParent.get(collection.key), nowMs) ||
+      (isBelow(collection, this.#readFloorsByParent.get(collection.key), nowMs) &&
+        mayListStoredKeys(collection))
     );
   }
 
@@ -64,6 +74,22 @@ export class VersionFloors {
       }
     }
   }
+}
+
+/** A collection of rows can stay below a row, because of its `limit` or `columns`. */
+function mayListStoredKeys(collection: Entry): boolean {
+  const text = collection.getText();
+  return text === "[]" || text.startsWith(`[{"key":"${collection.key}/`);
+}
+
+function getParent(key: string): string {
+  return key.slice(0, key.lastIndexOf("/"));
+}
+
+function clearIndexes(versions: string): string {
+  return parseVersions(versions)
+    .map(({ shard, tick }) => `${shard}:${tick}:0`)
+    .join();
 }
 
 function isBelow(entry: Entry, floor: Floor | undefined, nowMs: number): boolean {

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { CandorClient, type Session, type Watch } from "../src/index.js";
+import { testExpectedFailure } from "./expected-failure.js";
 import { formatEntries, formatEvent, formatHeartbeat } from "./mock-node.js";
 
 /** A watch of /a and /b on scripted streams, with a fake clock. */
@@ -38,7 +39,8 @@ class Harness {
   readonly #fetch: typeof fetch = (url, init) => {
     const request = new Request(url, init);
     if (!request.url.includes("/_candor/watch")) {
-      return Promise.resolve(new Response("", { headers: { "Candor-Version": "0:3:0" } }));
+      const status = request.url.endsWith("/absent") ? 404 : 200;
+      return Promise.resolve(new Response("", { status, headers: { "Candor-Version": "0:3:0" } }));
     }
     const body = new ReadableStream<Uint8Array>({
       start: (controller) => {
@@ -126,6 +128,45 @@ for (const [name, call] of Object.entries(SESSION_CALLS)) {
     assert.deepEqual(harness.events, ["/a1,/b1", "stale", "/a3,/b1"]);
   });
 }
+
+/** Returns whether the collection /a at tick 2 is skipped after a read of `memberKey` at tick 3. */
+async function isSkippedAfterRead(
+  context: TestContext,
+  memberKey: string,
+  members: object[],
+): Promise<boolean> {
+  const harness = new Harness(context);
+  await harness.session.get(memberKey);
+  const entries = [
+    {
+      key: "/a",
+      version: "0:2:0",
+      content_type: "application/json; candor=collection",
+      value: JSON.stringify(members),
+    },
+    { key: "/b", version: "0:1:0", value: "1" },
+  ];
+  await harness.sendText(0, formatEvent("snapshot", { entries }) + formatHeartbeat(0));
+  return harness.events.length === 0;
+}
+
+for (const members of [[], [{ key: "/a/member" }]]) {
+  test(`a collection of ${members.length} keys below a member that the session has read is skipped`, async (context) => {
+    assert.ok(await isSkippedAfterRead(context, "/a/member", members));
+  });
+}
+
+test("a read of a row skips no collection of rows", async (context) => {
+  assert.ok(!(await isSkippedAfterRead(context, "/a/1", [{ id: 2 }])));
+});
+
+testExpectedFailure(
+  "a collection with a member that the session has read as absent is skipped",
+  "the version of an absent key can exceed that of an unchanged collection",
+  async (context) => {
+    assert.ok(await isSkippedAfterRead(context, "/a/absent", [{ key: "/a/absent" }]));
+  },
+);
 
 test("a write below a key that is no collection skips no snapshot", async (context) => {
   const harness = new Harness(context);

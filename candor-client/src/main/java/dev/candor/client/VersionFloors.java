@@ -22,24 +22,30 @@ final class VersionFloors {
   /** Those of the keys one segment below, which apply if the watched key is a collection. */
   private final Map<String, Floor> floorsByParent = new ConcurrentHashMap<>();
 
+  /** Those of the present keys that were read one segment below, which may also be rows. */
+  private final Map<String, Floor> readFloorsByParent = new ConcurrentHashMap<>();
+
   VersionFloors(Collection<String> normalizedKeys) {
     watchedKeys = Set.copyOf(normalizedKeys);
   }
 
   void recordRead(Entry entry) {
     raiseFloor(floorsByKey, entry.key(), VersionVector.of(entry.version()));
+    if (entry.isPresent()) {
+      raiseFloor(
+          readFloorsByParent,
+          getParent(entry.key()),
+          VersionVector.of(clearIndex(entry.version())));
+    }
   }
 
   /** Takes the versions of a write, or of a batch, whose lines share only their shard's tick. */
   void recordWrite(Collection<String> keys, VersionVector versions) {
     var ticks =
-        new VersionVector(
-            versions.versions().stream()
-                .map(version -> new Version(version.shard(), version.tick(), 0))
-                .toList());
+        new VersionVector(versions.versions().stream().map(VersionFloors::clearIndex).toList());
     for (String key : keys) {
       raiseFloor(floorsByKey, key, ticks);
-      raiseFloor(floorsByParent, key.substring(0, key.lastIndexOf('/')), ticks);
+      raiseFloor(floorsByParent, getParent(key), ticks);
     }
   }
 
@@ -50,7 +56,27 @@ final class VersionFloors {
             entry ->
                 isBelow(entry, floorsByKey.get(entry.key()), nowNanos)
                     || (entry.contentType().equals(COLLECTION_TYPE)
-                        && isBelow(entry, floorsByParent.get(entry.key()), nowNanos)));
+                        && isBelowMember(entry, nowNanos)));
+  }
+
+  private boolean isBelowMember(Entry collection, long nowNanos) {
+    return isBelow(collection, floorsByParent.get(collection.key()), nowNanos)
+        || (isBelow(collection, readFloorsByParent.get(collection.key()), nowNanos)
+            && mayListStoredKeys(collection));
+  }
+
+  /** A collection of rows can stay below a row, because of its {@code limit} or {@code columns}. */
+  private static boolean mayListStoredKeys(Entry collection) {
+    String text = collection.getText();
+    return text.equals("[]") || text.startsWith("[{\"key\":\"" + collection.key() + "/");
+  }
+
+  private static String getParent(String key) {
+    return key.substring(0, key.lastIndexOf('/'));
+  }
+
+  private static Version clearIndex(Version version) {
+    return new Version(version.shard(), version.tick(), 0);
   }
 
   private void raiseFloor(Map<String, Floor> floors, String key, VersionVector versions) {

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(20)
 class WatchTest implements Watch.Listener {
+  private static final String OLD_MEMBERS = "[{\"key\":\"/a/member\",\"version\":\"0:2:0\"}]";
+
   private final BlockingQueue<HttpExchange> exchanges = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private volatile Supplier<String> tokenSupplier = () -> "";
@@ -90,6 +92,32 @@ class WatchTest implements Watch.Listener {
     assertThat(!"2".equals(event) || System.nanoTime() - startNanos > 1e9).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", OLD_MEMBERS})
+  void collectionBelowAMemberThatTheSessionHasReadIsSkipped(String members) throws Exception {
+    HttpExchange exchange = openWatch();
+    edge.addVersion(200, "0:3:0");
+    long startNanos = System.nanoTime();
+    session.get("/a/member");
+
+    sendSnapshot(exchange, 2, members);
+
+    // A session's version counts for 1 s.
+    String event = events.poll(500, TimeUnit.MILLISECONDS);
+    assertThat(!members.equals(event) || System.nanoTime() - startNanos > 1e9).isTrue();
+  }
+
+  @Test
+  void readOfARowSkipsNoCollectionOfRows() throws Exception {
+    HttpExchange exchange = openWatch();
+    edge.addVersion(200, "0:3:0");
+    session.get("/a/member");
+
+    sendSnapshot(exchange, 2, "[{\"id\":1}]");
+
+    assertThat(events.take()).isEqualTo("[{\"id\":1}]");
+  }
+
   @Test
   void transientExceptionOfTheListenerEndsTheWatch() throws Exception {
     snapshotAction =
@@ -150,11 +178,16 @@ class WatchTest implements Watch.Listener {
     return exchange;
   }
 
-  /** Every snapshot names one distant time, which the client maps to the arrival of the first. */
   private static void sendSnapshot(HttpExchange exchange, int value) throws IOException {
+    sendSnapshot(exchange, value, String.valueOf(value));
+  }
+
+  /** Every snapshot names one distant time, which the client maps to the arrival of the first. */
+  private static void sendSnapshot(HttpExchange exchange, int tick, String body)
+      throws IOException {
     String json =
-        "{\"entries\":[{\"key\":\"/a\",\"version\":\"0:%1$d:0\",\"content_type\":\"application/json; candor=collection\",\"value\":\"%1$d\"}]}"
-            .formatted(value);
+        "{\"entries\":[{\"key\":\"/a\",\"version\":\"0:%d:0\",\"content_type\":\"application/json; candor=collection\",\"value\":\"%s\"}]}"
+            .formatted(tick, body.replace("\"", "\\\""));
     sendText(exchange, WatchStateTest.formatSnapshot(json, 60_000));
   }
 
