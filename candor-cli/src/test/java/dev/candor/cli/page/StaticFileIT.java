@@ -151,6 +151,7 @@ class StaticFileIT {
   @CsvSource({
     "/pages/ann%40example/a, /pages/ann%40example",
     "/pages/BTC%2FUSD/a, /pages/BTC%2FUSD",
+    "/pages/new%20york/a, /pages/new%20york",
     "/pages/c%2B%2B/a, /pages/c%252B%252B",
     "/pages/red%2Cblue/a, %2Fpages%2Fred%252Cblue"
   })

@@ -65,7 +65,8 @@ final class PurgeHandler implements HttpHandler {
           .toException();
     }
     return Stream.concat(prefixes.stream(), undecodedPrefixes)
-        .map(PurgeHandler::parsePath)
+        // No path has a raw space, so a decoded one can only stand for its escape.
+        .map(prefix -> parsePath(prefix.replace(" ", "%20")))
         .distinct()
         .flatMap(
             path ->
