@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.cli.Candor;
 import dev.candor.server.origin.StoreAdmin;
-import dev.candor.server.store.BackupArchive;
 import dev.candor.server.store.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,8 +14,6 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -24,22 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 
 /** Data directories, backups and nodes of one cluster meet those of another. */
-class ForeignDataTest {
+class ForeignDataTest extends DeploymentFixture {
   private static final String STAGING = "\ncluster_id: staging";
   private static final String KEY = "/prices/1";
-
-  @TempDir Path root;
-  private Deployment nodes;
-
-  @BeforeEach
-  void createDeployment() throws IOException {
-    nodes = new Deployment(root);
-  }
-
-  @AfterEach
-  void closeDeployment() {
-    nodes.close();
-  }
 
   @Test
   void replicasRefuseAForeignDirectoryAndAForeignBackup() throws Exception {
@@ -55,7 +39,7 @@ class ForeignDataTest {
     nodes.rebootHosts();
     startReplicas("production", settings);
     writeValue(0, KEY, "production");
-    restoreBackup(backup, "restored");
+    nodes.restoreBackup(backup, "restored");
     Format2StoreTest.extractFixture("three-replicas.zip", root);
 
     nodes.stopNode(0);
@@ -113,7 +97,7 @@ class ForeignDataTest {
     nodes.saveBackup(0, backup);
     writeValue(0, KEY, "discarded");
     nodes.rebootHosts();
-    restoreBackup(backup, "new-1");
+    nodes.restoreBackup(backup, "new-1");
     startReplicas("new", settings);
     writeValue(0, KEY, "current");
 
@@ -135,7 +119,7 @@ class ForeignDataTest {
     nodes.saveBackup(0, backup);
     writeValue(0, KEY, "discarded");
     List.of(0, 1, 2).forEach(nodes::stopNode);
-    restoreBackup(backup, "new-0");
+    nodes.restoreBackup(backup, "new-0");
 
     nodes.startOrigin(2, "old-2", settings);
     nodes.startOrigin(1, "new-1", settings);
@@ -338,12 +322,6 @@ class ForeignDataTest {
     for (int replica : List.of(0, 1, 2)) {
       waitUntilAsserted(
           () -> assertThat(nodes.getAdmin(replica, "/readyz").statusCode()).isEqualTo(200));
-    }
-  }
-
-  private void restoreBackup(Path backup, String directoryName) throws IOException {
-    try (DataDirectory directory = DataDirectory.lock(root.resolve(directoryName))) {
-      BackupArchive.restore(backup, directory);
     }
   }
 

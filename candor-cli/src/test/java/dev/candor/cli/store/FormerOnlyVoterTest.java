@@ -6,33 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.server.origin.ReplicaAdmin;
 import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Origin 0 reboots onto a copy of its disk from when it was the only voter. The cluster has no edge
  * and no other shard.
  */
-class FormerOnlyVoterTest {
+class FormerOnlyVoterTest extends DeploymentFixture {
   private static final String KEY = "/price";
-
-  @TempDir Path root;
-  private Deployment nodes;
-
-  @BeforeEach
-  void createDeployment() throws IOException {
-    nodes = new Deployment(root);
-  }
-
-  @AfterEach
-  void closeDeployment() {
-    nodes.close();
-  }
 
   @Test
   void laterReplicaStopsTheFormerSingleCopyUntilItIsReset() throws Exception {

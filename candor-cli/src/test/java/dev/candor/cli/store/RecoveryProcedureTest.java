@@ -12,13 +12,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The manual's procedures for a lost majority, a restore and a move, beside running nodes. */
-class RecoveryProcedureTest {
+class RecoveryProcedureTest extends DeploymentFixture {
   private static final String KEY = "/price";
   private static final String OTHER_KEY = "/balance";
   private static final String ROUTES =
@@ -29,19 +27,6 @@ class RecoveryProcedureTest {
         - {path: /**, access: public, placement: {shard: 0}}
       """;
   private static final int EDGE = 7;
-
-  @TempDir Path root;
-  private Deployment nodes;
-
-  @BeforeEach
-  void createDeployment() throws IOException {
-    nodes = new Deployment(root);
-  }
-
-  @AfterEach
-  void closeDeployment() {
-    nodes.close();
-  }
 
   @Test
   void resetOfAllSurvivorsKeepsTheWriteThatOnlyOneHas() throws Exception {

@@ -10,28 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin starts on an old or foreign directory after every node has stopped. */
-class UnwitnessedDirectoryTest {
+class UnwitnessedDirectoryTest extends DeploymentFixture {
   private static final String KEY = "/price";
-
-  @TempDir Path root;
-  private Deployment nodes;
-
-  @BeforeEach
-  void createDeployment() throws IOException {
-    nodes = new Deployment(root);
-  }
-
-  @AfterEach
-  void closeDeployment() {
-    nodes.close();
-  }
 
   @Test
   void anotherShardRevealsAnOldDirectoryAfterAllNodesRestart() throws Exception {
