@@ -6,8 +6,8 @@
 
 **Cause.** The commit parses a member's former body for each index, but a delete was weighed without it.
 
-**Fix.** `ChangeWeigher` looks up the size of the stored record, and counts 1/8 of it for each index. That also covers a TRUNCATE, the parts of a sweep or a copy, and an UPDATE that shrinks rows.
+**Fix.** `ChangeWeigher` reads the stored record, and counts 1/8 of its body for each index. That also covers a TRUNCATE, the parts of a sweep or a copy, and an UPDATE that shrinks rows.
 
 **Tests.** `PostgresCostIT.deleteOfWideMembersCountsTheirBodies`.
 
-**Cost.** One more read of the store for each changed member, and two if its transaction is streamed. That DELETE is now a large transaction, and refuses its own table for 2.6 s.
+**Cost.** One more read of the store for each changed member, and two if its transaction is streamed; with an `order_by`, both bodies are also parsed once more. That DELETE is now a large transaction, and refuses its own table for 2.6 s.

@@ -31,6 +31,8 @@ class PostgresCostIT {
       CREATE TABLE links (url text PRIMARY KEY);
       CREATE TABLE documents (name text PRIMARY KEY, id int, revision int, content text);
       ALTER TABLE documents ALTER content SET STORAGE EXTERNAL;
+      CREATE TABLE titles (id int PRIMARY KEY, title text);
+      CREATE TABLE items (id int PRIMARY KEY);
       CREATE TABLE orders (id int PRIMARY KEY, price int);
       """
           .formatted(formatColumns("c%d text"));
@@ -46,9 +48,16 @@ class PostgresCostIT {
           - table: documents
             key: /documents/{name}
             collections: [{key: /revisions, order_by: [revision, id desc], limit: 1, columns: [id, revision]}]
+          - table: titles
+            key: /titles/{id}
+            collections: [{key: /first, order_by: [title], limit: 1, columns: [id]}]
           - table: orders
             key: /orders/{id}
             collections: [{key: /best, order_by: [price desc], limit: 1}]
+          - {table: items, key: '/cart/{id}'}
+      routes:
+        - {path: /cart, access: public, collection: true}
+        - {path: '/**', access: public}
       """;
 
   private static PostgresServer server;
@@ -122,6 +131,30 @@ class PostgresCostIT {
     cluster.awaitBody("/previews/" + url, null);
     cluster.awaitBody("/links/" + url, null);
     assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount);
+  }
+
+  @Test
+  void deleteOfMembersWithLongSortKeysCountsTheirNodes() throws Exception {
+    database.execute(
+        "INSERT INTO titles SELECT id, repeat('x', 1000) FROM generate_series(1, 300) id");
+    cluster.awaitBody("/first", "[{\"id\":1}]");
+    long splitCount = cluster.getCounter("split_transactions");
+
+    database.execute("DELETE FROM titles");
+
+    cluster.awaitBody("/first", "[]");
+    assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount + 1);
+  }
+
+  @Test
+  void membersOfARoutesCollectionCountWithTheirIndex() throws Exception {
+    cluster.awaitBody("/cart", "[]");
+    long splitCount = cluster.getCounter("split_transactions");
+
+    database.execute("INSERT INTO items SELECT generate_series(1, 3000)");
+
+    cluster.awaitBody("/cart/3000", "{\"id\":3000}");
+    assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount + 1);
   }
 
   @Test

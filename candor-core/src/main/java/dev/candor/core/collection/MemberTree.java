@@ -23,8 +23,13 @@ import org.jspecify.annotations.Nullable;
  * it is empty, and is never merged.
  */
 public final class MemberTree {
-  /** About the size of the leaf that one change rewrites. */
-  public static final int CHANGE_BYTES = 1 << 10;
+  /** About the size of the nodes that one change of a short entry rewrites. */
+  public static final int MIN_CHANGE_BYTES = 1 << 10;
+
+  private static final int MAX_SHORT_ENTRY_BYTES = 128;
+
+  /** A node of long entries has two or three, and a change rewrites its leaf and the root. */
+  private static final int REWRITTEN_ENTRY_COUNT = 6;
 
   /** A change rewrites a whole leaf in the replicated log. Shared prefixes about halve this. */
   private static final int MAX_NODE_BYTES = 1_536;
@@ -88,6 +93,12 @@ public final class MemberTree {
       nextNodeId = header.readVarLong();
       root = decodeNode(header);
     }
+  }
+
+  /** Returns about how many bytes a commit writes for one change of an entry of that size. */
+  public static int estimateChangeBytes(int entryBytes) {
+    return MIN_CHANGE_BYTES
+        + REWRITTEN_ENTRY_COUNT * Math.max(0, entryBytes - MAX_SHORT_ENTRY_BYTES);
   }
 
   public boolean isEmpty() {

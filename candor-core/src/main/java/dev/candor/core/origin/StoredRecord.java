@@ -4,33 +4,27 @@ import dev.candor.core.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A key as the store holds it, for a source that compares the store with its own data. */
 public record StoredRecord(int keyId, Change content) {
-  /** Returns the size of the record of {@code key} in bytes, or 0 if it has none. */
-  public static int findSize(StoreView view, String key) {
-    byte[] encoded = view.get(StoreKeys.forRecord(key));
-    return encoded == null ? 0 : encoded.length;
-  }
-
   /**
-   * Passes the keys that start with {@code prefix} and their {@link #findSize} to {@code visitor},
-   * which must not block or read the store.
+   * Passes the contents of the keys that start with {@code prefix} to {@code visitor}, which must
+   * not block or read the store.
    *
    * @param maxWeight limits the bytes read, with {@link KeyIds#RECORD_WEIGHT} for each record
    * @return the remaining weight, which is not positive if the scan has ended early
    */
-  public static long scanSizes(
-      StoreView view, String prefix, long maxWeight, BiPredicate<String, Integer> visitor) {
+  public static long scanContents(
+      StoreView view, String prefix, long maxWeight, Predicate<Change> visitor) {
     long[] remainingWeight = {maxWeight};
     view.scanWhile(
         StoreKeys.forRecord(prefix),
         StoreKeys.forRecord(prefix + Character.MAX_VALUE),
         (recordKey, encoded) -> {
           remainingWeight[0] -= KeyIds.RECORD_WEIGHT + encoded.length;
-          if (!visitor.test(decodeKey(recordKey), encoded.length)) {
+          if (!visitor.test(decode(decodeKey(recordKey), encoded).content())) {
             remainingWeight[0] = 0;
           }
           return remainingWeight[0] > 0;

@@ -10,20 +10,19 @@ class StoredRecordTest {
   private final MemoryStore store = new MemoryStore();
 
   @Test
-  void scanOfSizesEndsOnceItsWeightIsSpent() {
+  void scanOfContentsEndsOnceItsWeightIsSpent() {
     Mutations records = new Mutations();
     for (String key : List.of("/a/1", "/a/2", "/a/3", "/b/1")) {
       records.put(StoreKeys.forRecord(key), new byte[1_000]);
     }
     store.apply(records);
     List<String> keys = new ArrayList<>();
+    StoreView view = store.openSnapshot();
 
-    assertThat(
-            StoredRecord.scanSizes(store.openSnapshot(), "/a/", 2_000, (key, _) -> keys.add(key)))
+    assertThat(StoredRecord.scanContents(view, "/a/", 2_000, stored -> keys.add(stored.key())))
         .isNotPositive();
     assertThat(keys).containsExactly("/a/1", "/a/2");
-    assertThat(
-            StoredRecord.scanSizes(store.openSnapshot(), "/a/", 5_000, (_, size) -> size == 1_000))
+    assertThat(StoredRecord.scanContents(view, "/a/", 5_000, _ -> true))
         .isEqualTo(5_000 - 3 * (1_000 + KeyIds.RECORD_WEIGHT));
   }
 }

@@ -13,8 +13,12 @@ final class BatchBudget {
   /** The weight of a line's objects, in addition to its bytes in the body. */
   private static final int LINE_WEIGHT_BYTES = 80;
 
-  /** A batch of this many lines is never too large; if necessary, it takes the whole budget. */
+  /** A batch of this many lines is not too large; if necessary, it takes the whole budget. */
   private static final int MIN_LINE_LIMIT = 10_000;
+
+  /** Such a batch's collections may rewrite this much, whatever the budget. */
+  private static final long MIN_INDEX_LIMIT_BYTES =
+      (long) MIN_LINE_LIMIT * MemberTree.MIN_CHANGE_BYTES;
 
   private final long maxBytes;
   private long reservedBytes;
@@ -31,13 +35,13 @@ final class BatchBudget {
   }
 
   /** Returns whether such a batch is taken while no other is pending. */
-  boolean canFit(int bodyBytes, long lineCount, long memberCount) {
-    return lineCount <= MIN_LINE_LIMIT
-        || computeWeight(bodyBytes, lineCount, memberCount) <= maxBytes;
+  boolean canFit(int bodyBytes, long lineCount, long indexBytes) {
+    return (lineCount <= MIN_LINE_LIMIT && indexBytes <= Math.max(maxBytes, MIN_INDEX_LIMIT_BYTES))
+        || computeWeight(bodyBytes, lineCount, indexBytes) <= maxBytes;
   }
 
-  private static long computeWeight(int bodyBytes, long lineCount, long memberCount) {
-    return bodyBytes + lineCount * LINE_WEIGHT_BYTES + memberCount * MemberTree.CHANGE_BYTES;
+  private static long computeWeight(int bodyBytes, long lineCount, long indexBytes) {
+    return bodyBytes + lineCount * LINE_WEIGHT_BYTES + indexBytes;
   }
 
   private static ProblemException createTooLarge(String detail) {
@@ -64,15 +68,15 @@ final class BatchBudget {
       setWeight(computeWeight(bodyBytes, lineCount, 0));
     }
 
-    /** Like {@link #setLineCount}. {@code memberCount} of the lines each change a collection. */
-    void setMemberCount(int lineCount, long memberCount) {
-      if (!canFit(bodyBytes, lineCount, memberCount)) {
-        long lineBytes = Math.ceilDiv(computeWeight(bodyBytes, lineCount, memberCount), lineCount);
+    /** Like {@link #setLineCount}. The lines' collections rewrite {@code indexBytes}. */
+    void setIndexBytes(int lineCount, long indexBytes) {
+      if (!canFit(bodyBytes, lineCount, indexBytes)) {
+        long lineBytes = Math.ceilDiv(computeWeight(bodyBytes, lineCount, indexBytes), lineCount);
         throw createTooLarge(
-            "%d lines change members of collections, and with this origin's heap, such a batch may have about %d lines; send smaller batches"
-                .formatted(memberCount, Math.max(MIN_LINE_LIMIT, maxBytes / lineBytes)));
+            "the batch changes members of collections, and with this origin's heap, it may have about %d such lines; send smaller batches"
+                .formatted(maxBytes / lineBytes));
       }
-      setWeight(computeWeight(bodyBytes, lineCount, memberCount));
+      setWeight(computeWeight(bodyBytes, lineCount, indexBytes));
     }
 
     void release() {

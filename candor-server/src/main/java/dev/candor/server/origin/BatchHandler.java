@@ -111,7 +111,7 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       localShard.checkUnmapped(key);
     }
     collectionKeys.checkBatch(batch.getKeys());
-    reservation.setMemberCount(batch.size(), collectionKeys.countMembers(batch.getKeys()));
+    reservation.setIndexBytes(batch.size(), collectionKeys.estimateIndexBytes(batch.getKeys()));
     String fingerprint = fields.headers().get(OriginForwarder.COMPLETION_HEADER);
     if (fields.isForwarded() && fields.idempotencyKey() != null && fingerprint != null) {
       if (!fingerprint.equals(Long.toString(context.config().computePlacementFingerprint()))) {
@@ -167,7 +167,8 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
 
   private boolean canForward(int byteCount, ConditionalBatch lines) {
     return byteCount <= maxForwardedBytes
-        && budget.canFit(byteCount, lines.size(), collectionKeys.countMembers(lines.getKeys()));
+        && budget.canFit(
+            byteCount, lines.size(), collectionKeys.estimateIndexBytes(lines.getKeys()));
   }
 
   /** The receiver's 413 would come after other parts were written, and at each repeat. */

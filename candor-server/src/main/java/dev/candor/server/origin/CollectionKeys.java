@@ -1,6 +1,7 @@
 package dev.candor.server.origin;
 
 import dev.candor.core.collection.CollectionDefinition;
+import dev.candor.core.collection.MemberTree;
 import dev.candor.server.config.CollectionRules;
 import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.config.RouteConfig;
@@ -31,11 +32,16 @@ final class CollectionKeys {
             .toList();
   }
 
-  /** Counts each of {@code keys} once for each collection that lists it. */
-  long countMembers(List<String> keys) {
-    return definitions.stream()
-        .mapToLong(definition -> keys.stream().filter(definition.members()::matches).count())
-        .sum();
+  /** Returns about how many bytes the indexes rewrite for changes of {@code keys}. */
+  long estimateIndexBytes(List<String> keys) {
+    long byteCount = 0;
+    for (CollectionDefinition definition : definitions) {
+      for (String key : keys) {
+        byteCount +=
+            definition.members().matches(key) ? MemberTree.estimateChangeBytes(key.length()) : 0;
+      }
+    }
+    return byteCount;
   }
 
   /** Throws a {@code ProblemException} if one of {@code keys} is a collection. */

@@ -322,15 +322,14 @@ final class TransactionBuffer implements ChangeSink {
     // The snapshot also seals the earlier writes, whose ticks are then below a truncation's.
     try (StoreSnapshot view = writer.openSnapshot()) {
       remainingScanWeight =
-          StoredRecord.scanSizes(
+          StoredRecord.scanContents(
               view,
               template.getPrefix(),
               remainingScanWeight,
-              (key, recordBytes) -> {
-                if (template.matches(key)) {
-                  deletes.add(Change.createDelete(key));
-                  remainingBytes[0] -=
-                      context.weigher().estimateBytes(deletes.getLast(), recordBytes);
+              stored -> {
+                if (template.matches(stored.key())) {
+                  deletes.add(Change.createDelete(stored.key()));
+                  remainingBytes[0] -= context.weigher().estimateBytes(deletes.getLast(), stored);
                 }
                 return remainingBytes[0] >= 0;
               });

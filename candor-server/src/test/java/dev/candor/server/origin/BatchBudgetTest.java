@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.http.ProblemException;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BatchBudgetTest {
@@ -33,13 +36,29 @@ class BatchBudgetTest {
   @Test
   void membersOfCollectionsCountWithTheirIndex() {
     BatchBudget.Reservation reservation = reserveBatch(100_000, 11_000);
-    assertThatThrownBy(() -> reservation.setMemberCount(11_000, 11_000))
+    assertThatThrownBy(() -> reservation.setIndexBytes(11_000, 11_000_000))
         .isInstanceOfSatisfying(
             ProblemException.class, e -> assertThat(e.getProblem().status().code()).isEqualTo(413));
 
-    reservation.setMemberCount(11_000, 900);
+    reservation.setIndexBytes(11_000, 900_000);
 
     assertThatThrownBy(() -> reserveBatch(200_000, 1)).isInstanceOf(ProblemException.class);
+  }
+
+  @Test
+  void batchOfFewMembersIsTooLargeOnlyIfTheirKeysAreLong() {
+    var keys = new CollectionKeys(null);
+    keys.setRoutes(
+        ConfigLoader.parse(
+                "routes: [{path: '/carts/{user}', access: public, collection: true}, {path: '/**', access: public}]")
+            .routes());
+    long shortBytes = keys.estimateIndexBytes(Collections.nCopies(10_000, "/carts/1/a"));
+    long longBytes =
+        keys.estimateIndexBytes(Collections.nCopies(10_000, "/carts/1/" + "a".repeat(900)));
+
+    assertThat(keys.estimateIndexBytes(List.of("/other/1/a"))).isZero();
+    assertThat(budget.canFit(10_000_000, 10_000, shortBytes)).isTrue();
+    assertThat(budget.canFit(10_000_000, 10_000, longBytes)).isFalse();
   }
 
   private BatchBudget.Reservation reserveBatch(int bodyBytes, int lineCount) {
