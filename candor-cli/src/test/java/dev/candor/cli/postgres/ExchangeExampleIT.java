@@ -2,59 +2,29 @@ package dev.candor.cli.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.candor.cli.Browser;
 import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.ClusterManifest;
-import dev.candor.cli.cluster.PortReservation;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs examples/portfolio/run, and uses its page on a phone's screen. */
 class ExchangeExampleIT {
-  private static final Path EXAMPLE = Path.of("../examples/portfolio");
-
   @TempDir private Path directory;
 
   @Test
   @Timeout(240)
   void pageTradesTurnsStaleAndRecoversAfterOpeningInAPartition() throws Exception {
-    assumeTrue(
-        Files.exists(EXAMPLE.resolve("exchange/web/target/exchange.js")),
-        "needs make typescript-client");
-    Path log = directory.resolve("run.log");
-    var builder =
-        new ProcessBuilder(EXAMPLE.resolve("run").toString(), directory.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile());
-    try (PortReservation ports = PortReservation.reserve(3)) {
-      Map<String, String> environment = builder.environment();
-      environment.put("PATH", PostgresServer.getProgramDirectory() + ":" + environment.get("PATH"));
-      List<String> names = List.of("PORT", "MARKET_PORT", "ACCOUNTS_PORT");
-      names.forEach(
-          name -> environment.put(name, Integer.toString(ports.getMeshPort(names.indexOf(name)))));
-      Process process = builder.start();
-      List<ProcessHandle> children;
-      try {
-        await()
-            .atMost(Duration.ofMinutes(2))
-            .until(() -> !process.isAlive() || Files.readString(log).contains("Heal it"));
-        assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
-        usePage(directory.resolve("cluster"));
-      } finally {
-        children = process.children().toList();
-        process.destroy();
-        process.waitFor();
-      }
-      assertThat(children).hasSize(4).noneMatch(ProcessHandle::isAlive);
+    List<ProcessHandle> children;
+    try (var example = new ExchangeExample(directory)) {
+      usePage(directory.resolve("cluster"));
+      children = example.listChildren();
     }
+    assertThat(children).hasSize(4).noneMatch(ProcessHandle::isAlive);
   }
 
   private static void usePage(Path dataDirectory) {
@@ -96,7 +66,7 @@ class ExchangeExampleIT {
   }
 
   /** A busy machine can make the page stale for a moment, which disables its buttons. */
-  private static void clickWhenLive(Browser browser, String selector) {
+  static void clickWhenLive(Browser browser, String selector) {
     String script =
         "(button => button.matches(':enabled') && (button.click(), true))(document.querySelector('%s'))"
             .formatted(selector);

@@ -24,9 +24,11 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaGossipTest {
   private static final Address FORMER = new Address("former", 1);
@@ -36,6 +38,7 @@ class ReplicaGossipTest {
 
   private final Map<Address, Node> nodes = new HashMap<>();
   private final Queue<Runnable> deliveries = new ArrayDeque<>();
+  private List<Address> seeds = List.of(SEED);
   private long nowNanos;
   private int sentCount;
   private boolean losesMessages;
@@ -43,7 +46,7 @@ class ReplicaGossipTest {
   /** A node whose settings list only {@link #FORMER}. */
   private final class Node implements Network {
     final Peer self;
-    final Topology topology = new Topology(List.of(List.of(FORMER)), List.of(SEED), _ -> 0);
+    final Topology topology = new Topology(List.of(List.of(FORMER)), seeds, _ -> 0);
     final ReplicaGossip gossip;
     ReplicaAnnouncer announcer;
     boolean isServing = true;
@@ -169,6 +172,25 @@ class ReplicaGossipTest {
       assertThat(added.index()).isNotZero();
       set = set.removeReplica(added, 2);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After its first round, the leader makes one offer a second, also to informed seeds",
+      withExceptions = AssertionError.class)
+  void seedsThatWereCutOffDuringAMoveLearnOfItWithin10Seconds() {
+    seeds = IntStream.range(0, 90).mapToObj(index -> new Address("seed-" + index, 1)).toList();
+    List<Node> edges = seeds.stream().map(seed -> new Node(Role.EDGE, seed)).toList();
+    Node origin = new Node(createMovedSet());
+    Node subscriber = new Node(Role.EDGE, new Address("other", 1));
+    losesMessages = true;
+    runLink(origin, subscriber, 20);
+    losesMessages = false;
+
+    runLink(origin, subscriber, 10);
+
+    assertThat(edges.stream().filter(edge -> edge.listOrigins().contains(ADDED)).count())
+        .isEqualTo(90);
   }
 
   private Node createInformedEdge() {

@@ -7,6 +7,7 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.wire.WireWriter;
+import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StoreIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -302,6 +303,34 @@ class AbandonedLogTest extends ReplicaCluster {
     } finally {
       leader.start();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a successful call to the forked replica's index ends the report",
+      withExceptions = AssertionError.class)
+  void removalOfAForkedReplicaEndsTheReportOfItsFork() throws Exception {
+    serviceState = ShardStore.ServiceState.SERVING;
+    Path abandonedPath = abandonLogWithALaterTerm();
+    writeEntries(3, 5);
+    Replica forked = replicas.get(1);
+    var removal =
+        new ReplicaRequest(ReplicaRequest.Action.REMOVE, forked.members.getOwnEndpoints());
+    forked.stop();
+    forked.path = abandonedPath;
+    forked.start();
+    List<Replica> survivors = List.of(replicas.get(0), replicas.get(2));
+    await().atMost(TIMEOUT).until(() -> survivors.stream().allMatch(AbandonedLogTest::hasFork));
+    forked.stop();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                write(4, 10).store.submitRequest(removal).outcome() == ReplicaAnswer.Outcome.DONE);
+    Thread.sleep(2_000);
+
+    assertThat(survivors).noneMatch(AbandonedLogTest::hasFork);
   }
 
   /**

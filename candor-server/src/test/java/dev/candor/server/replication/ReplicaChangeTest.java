@@ -12,12 +12,14 @@ import dev.candor.server.store.ShardStore;
 import dev.candor.server.transport.LinkRule;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of a shard's replicas, on real sockets and disks. */
 class ReplicaChangeTest extends ReplicaCluster {
@@ -167,6 +169,27 @@ class ReplicaChangeTest extends ReplicaCluster {
    * Starts an origin whose settings list it in the place of replica 0, which is not its later
    * index.
    */
+  @Test
+  @ExpectedToFail(
+      value = "A removed origin always names the first voter",
+      withExceptions = AssertionError.class)
+  void removedOriginRedirectsToARunningVoter() throws Exception {
+    addReplica();
+    Replica removed = replicas.get(2);
+    removeReplica(removed);
+    await().atMost(TIMEOUT).until(() -> removed.members.getView().self() == null);
+    replicas.getFirst().stop();
+    write(1, 10);
+
+    Set<Integer> targetIndexes = new HashSet<>();
+    for (int count = 0; count < 30; count++) {
+      targetIndexes.add(removed.store.getLeaderIndex());
+      Thread.sleep(100);
+    }
+
+    assertThat(targetIndexes).containsAnyOf(1, 3);
+  }
+
   private Replica startEmptyReplica() throws IOException {
     Replica added = new Replica();
     replicas.add(added);

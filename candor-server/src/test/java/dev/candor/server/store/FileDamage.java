@@ -53,12 +53,21 @@ public final class FileDamage {
    * {@code firstNumber} until the result is closed. The file keeps the written bytes.
    */
   static Closeable failSyncs(Path file, String error, int firstNumber) throws IOException {
+    return injectErrors(file, "fsync,fdatasync:error=%s:when=%d+".formatted(error, firstNumber));
+  }
+
+  /** Makes the calling thread's reads of {@code file} fail with EIO, until the result is closed. */
+  public static Closeable failReads(Path file) throws IOException {
+    return injectErrors(file, "pread64:error=EIO");
+  }
+
+  private static Closeable injectErrors(Path file, String injection) throws IOException {
     Process tracer =
         new ProcessBuilder(
                 "strace",
                 "--output=/dev/null",
                 "--trace-path=" + file.toRealPath(),
-                "--inject=fsync,fdatasync:error=%s:when=%d+".formatted(error, firstNumber),
+                "--inject=" + injection,
                 "--attach=" + Path.of("/proc/thread-self").toRealPath().getFileName())
             .start();
     assertThat(tracer.errorReader().readLine()).endsWith("attached");

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each poll follows one answer of each running host, and the WAL grows between two polls. */
 class ConnectedStandbysTest {
@@ -152,6 +153,21 @@ class ConnectedStandbysTest {
     silentHosts.clear();
     assertThat(pollStandbys()).isEmpty();
     sendersById.clear();
+    assertThat(pollStandbys()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A checkpoint does not tell which connections were the listed standby's own",
+      withExceptions = AssertionError.class)
+  void listedStandbyMayRestartWhileItIsSilentToANewSession() {
+    connectListedStandby();
+    silentHosts.add("host");
+    restartSession();
+    pollBeyondAnswerTimeout();
+    sendersById.clear();
+    silentHosts.clear();
+    connectSender("2", "a");
     assertThat(pollStandbys()).isEmpty();
   }
 
