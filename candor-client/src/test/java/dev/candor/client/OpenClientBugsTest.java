@@ -6,10 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,24 +41,6 @@ class OpenClientBugsTest {
         builder.attemptTimeout(Duration.ofMillis(300)).timeout(Duration.ofSeconds(3)).build()) {
       assertThatCode(() -> client.openSession().get("/large")).doesNotThrowAnyException();
     }
-  }
-
-  @Test
-  void largeWriteWithALongTimeoutIsRepeatedAfterAnUnknownOutcome() {
-    node.addAnswer(504, "").addVersion(200, "0:" + ScriptedNode.INITIAL_TICK + ":0");
-    Map<String, byte[]> bodies =
-        IntStream.range(0, 12)
-            .boxed()
-            .collect(Collectors.toMap(index -> "/" + index, _ -> new byte[1_000_000]));
-    try (CandorClient client = builder.timeout(Duration.ofMinutes(10)).build()) {
-      client.openSession().writeBatch(bodies, List.of());
-    }
-
-    TickRange repeatTicks =
-        TickRange.parse(node.requests.get(1).headers().getFirst("Candor-Ticks"));
-    assertThat(repeatTicks.minTick())
-        .isLessThan(ScriptedNode.INITIAL_TICK + 60_000)
-        .isLessThanOrEqualTo(repeatTicks.maxTick());
   }
 
   @Test

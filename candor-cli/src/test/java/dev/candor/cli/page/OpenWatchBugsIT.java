@@ -15,13 +15,10 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The known issues of large watches, at an edge with one event loop. */
+/** The known issues of watches on slow links. */
 @Timeout(120)
 class OpenWatchBugsIT {
   @TempDir static Path directory;
@@ -41,9 +38,7 @@ class OpenWatchBugsIT {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster =
-        LocalCluster.start(
-            directory, "--regions=1", "--edges-per-region=1", "--shards=1", "--set=http.threads=1");
+    cluster = LocalCluster.start(directory, "--regions=1", "--edges-per-region=1", "--shards=1");
     edge = cluster.getEdges().getFirst();
   }
 
@@ -79,38 +74,6 @@ class OpenWatchBugsIT {
 
     assertThat(readUntil(events, line -> line.matches("event: (snapshot|changes)")))
         .isEqualTo("event: changes");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each read charges all of its keys, also hits, to the budget of its event loop",
-      withExceptions = AssertionError.class)
-  void changeOfASharedKeyOverloadsNoLargeWatch() throws Exception {
-    List<BufferedReader> watches = new ArrayList<>();
-    for (int index = 0; index < 16; index++) {
-      List<String> keys =
-          Stream.concat(
-                  IntStream.range(0, 4_095).mapToObj(key -> "/p/" + key),
-                  Stream.of("/own/" + index))
-              .toList();
-      watches.add(openWatch(keys));
-      readUntil(watches.getLast(), "event: heartbeat"::equals);
-    }
-
-    List<String> refusals = new ArrayList<>();
-    for (int round = 0; round < 3; round++) {
-      String value = "round-" + round;
-      writeValue("/p/0", value);
-      for (BufferedReader events : watches) {
-        for (String line = ""; !line.contains(value); line = events.readLine()) {
-          if (line.contains("\"overloaded\"")) {
-            refusals.add(line);
-          }
-        }
-      }
-    }
-
-    assertThat(refusals).isEmpty();
   }
 
   /** Returns once the edge serves the value. */

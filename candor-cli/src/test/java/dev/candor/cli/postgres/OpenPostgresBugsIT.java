@@ -27,9 +27,6 @@ class OpenPostgresBugsIT {
       """
       CREATE TABLE documents (id int PRIMARY KEY, content text);
       CREATE TABLE prices (id int PRIMARY KEY);
-      CREATE TABLE orders (id int PRIMARY KEY, account int);
-      CREATE TABLE fills (id int PRIMARY KEY, account int);
-      CREATE TABLE notes (id int PRIMARY KEY);
       CREATE TABLE bids (id int PRIMARY KEY, price int, placed_at int);
       CREATE TABLE lots (id int PRIMARY KEY, size int, remark int);
       CREATE TABLE accounts (id int PRIMARY KEY, balance int);
@@ -41,9 +38,6 @@ class OpenPostgresBugsIT {
         tables:
           - {table: documents, key: '/documents/{id}'}
           - {table: prices, key: '/prices/{id}'}
-          - {table: orders, key: '/orders/{id}', collections: [{key: '/accounts/{account}/orders'}]}
-          - {table: fills, key: '/fills/{id}', collections: [{key: '/accounts/{account}/fills'}]}
-          - {table: notes, key: '/notes/{id}'}
           - table: bids
             key: /bids/{id}
             collections: [{key: /book, order_by: [price desc, placed_at], columns: [price]}]
@@ -82,21 +76,6 @@ class OpenPostgresBugsIT {
         """);
 
     assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each table's deletes are compared with the whole buffer, so together they exceed it",
-      withExceptions = AssertionError.class)
-  void truncateOfSeveralTablesCopiesNone() throws Exception {
-    commitAndWait("INSERT INTO orders SELECT id, id / 100 FROM generate_series(1, 10000) id");
-    commitAndWait("INSERT INTO fills TABLE orders; INSERT INTO notes VALUES (1)");
-    long copyCount = cluster.countCopies();
-
-    commitAndWait("TRUNCATE orders, fills, notes");
-    cluster.awaitBody("/notes/1", null);
-
-    assertThat(cluster.countCopies()).isEqualTo(copyCount);
   }
 
   @Test
