@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PurgeClientTest {
   private static final String LIVE_KEY = PurgeKeys.forTag("shard-0");
@@ -143,10 +144,7 @@ class PurgeClientTest {
 
   @Test
   void limitOnLostResponsesRefusesFurtherRequests() {
-    for (int index = 0; index < PurgeClient.MAX_LOST_PATH_COUNT; index++) {
-      edge.abandonIntent(new PurgeIntent(LIVE_PATH + index, TIMEOUT), region.nowNanos);
-      confirmPurges(0);
-    }
+    fillLostResponses();
     assertThat(registerIntent(new PurgeIntent(LIVE_PATH, TIMEOUT))).containsExactly("OVERLOADED");
   }
 
@@ -163,11 +161,7 @@ class PurgeClientTest {
 
   @Test
   void fullBacklogRefusesRequestsUntilItDrains() {
-    String padding = "x".repeat(1_000);
-    long purgeCount = PurgeQueue.MAX_SENT_COUNT + PurgeClient.MAX_UNSENT_BYTES / padding.length();
-    for (int index = 0; index < purgeCount; index++) {
-      purgeKey(DEAD_KEY + padding + index);
-    }
+    long purgeCount = fillBacklogOfDeadShard();
     assertThat(registerIntent(new PurgeIntent(LIVE_PATH, TIMEOUT))).containsExactly("OVERLOADED");
 
     assertThat(
@@ -177,6 +171,41 @@ class PurgeClientTest {
                 .sum())
         .isEqualTo(purgeCount);
     assertRegistered(DEAD_PATH, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All paths share one limit on lost responses, which are never merged",
+      withExceptions = AssertionError.class)
+  void lostResponsesOfOtherPathsRefuseNoRequest() {
+    fillLostResponses();
+    assertThat(registerIntent(new PurgeIntent(LIVE_PATH, TIMEOUT))).doesNotContain("OVERLOADED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All shards share one limit on unsent purges, which are never merged",
+      withExceptions = AssertionError.class)
+  void backlogOfADeadShardRefusesNoRequestOfAnother() {
+    fillBacklogOfDeadShard();
+    assertThat(registerIntent(new PurgeIntent(LIVE_PATH, TIMEOUT))).doesNotContain("OVERLOADED");
+  }
+
+  private void fillLostResponses() {
+    for (int index = 0; index < PurgeClient.MAX_LOST_PATH_COUNT; index++) {
+      edge.abandonIntent(new PurgeIntent(LIVE_PATH + index, TIMEOUT), region.nowNanos);
+      confirmPurges(0);
+    }
+  }
+
+  /** Returns the number of purges. */
+  private long fillBacklogOfDeadShard() {
+    String padding = "x".repeat(1_000);
+    long purgeCount = PurgeQueue.MAX_SENT_COUNT + PurgeClient.MAX_UNSENT_BYTES / padding.length();
+    for (int index = 0; index < purgeCount; index++) {
+      purgeKey(DEAD_KEY + padding + index);
+    }
+    return purgeCount;
   }
 
   private void purgeKey(String key) {
