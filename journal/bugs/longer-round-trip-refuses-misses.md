@@ -21,3 +21,5 @@ Both cases of `LogRateTest` now keep their log busy, with the same assertions: o
 **Cost.** The log yields less to a TCP flow that fills the queue of a link of 3 Mbit/s: it takes 1.5 Mbit/s, where it took 0.6 (simulated). A narrow link is flooded for one more interval.
 
 **What remains.** While over 20% of the segments are lost, the rate still falls to its minimum, because that loss looks like a policer's. A value that takes over 450 ms at the granted rate makes its region refuse other misses of the shard, which would wait behind it.
+
+**On real processes.** On 5 cores of a busy 32-core machine, 0.10.0 refused reads beyond 10 s in two of three steps. Now every read of all three is served (one run each).

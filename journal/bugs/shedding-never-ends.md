@@ -20,3 +20,5 @@
 **Tests.** `LoadRecoveryTest` with bursts and a narrow link: 6 of 10 seeds failed before, and none does now. `BacklogLimitTest.burstsThatTheThreadDrainsDoNotSustainTheLimit`.
 
 **Cost.** An overload of the control thread whose queue runs empty once can queue for 500 ms again before its limit returns.
+
+**On real processes.** On 5 cores of a busy 32-core machine, 0.10.0 kept refusing after its first fault. Two runs of four faults each now serve every read from 10 s after the heal.

@@ -21,3 +21,5 @@ because none looked up such a version between deltas. The reproduction's own che
 **Tests.** That one, and `RecentDeltasTest.lookupOfAnOldVersionSearchesFewReceipts`. The simulator charges an eighth of a message for each copied value, but cannot see the cost of a search.
 
 **Cost.** Up to a second copy of 5 s of key IDs at a holder, about 2 B each, while old versions arrive. An urgent copy still takes most of its receiver's control thread for some seconds, in steps that delay no read.
+
+**On real processes.** On 5 cores of a busy 32-core machine, 0.10.0 failed 44,872 of 52,479 reads from 10 s after the pause (one run). Two runs now failed none.

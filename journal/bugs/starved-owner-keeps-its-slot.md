@@ -25,3 +25,5 @@ Counting the readers' overdue fetches was rejected by reading: a slow path to th
 **Tests.** `StarvedOwnerTest`, `FollowerTest.starvedFollowerGetsNoQueries`, `TakeoverTest.probationDoublesAfterARelapse`, and `LoadRecoveryTest` with a throttled or a slow edge.
 
 **Cost.** Slots can stay with their standbys after a stall, so an edge can own twice its share, and a reader's first query takes one more hop. An owner without a ready standby cannot yield, and is left to the election.
+
+**On real processes.** On 5 cores of a busy 32-core machine, 0.10.0 failed 13,312 reads after the first 10 s (one run). Two runs now failed none, also in the first 10 s.

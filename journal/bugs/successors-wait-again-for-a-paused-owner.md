@@ -14,3 +14,5 @@ Dropping such an edge from the grant would have needed no field. But one that is
 **Tests.** In `TakeoverTest`: `successorsCountAFormerOwnersPauseFromItsStart`, and `formerOwnerThatOnlyTheLeaderCannotHearIsStillAwaited` as its control.
 
 **Cost.** Three bytes in those grants. An edge that has been cut from the leader for 8 s, and then pauses for 1 s during its handover, now counts as silent for 8 s, so its bodies can be sent again.
+
+**On real processes.** On 5 cores of a busy 32-core machine, reads failed until 11.5 s into the pause with 0.10.0 (one run), and now until the seventh second (two runs).

@@ -13,8 +13,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After a bounded fault, and beside a starved or paused edge, every other edge serves its former
@@ -68,6 +70,28 @@ class LoadRecoveryTest {
         .as("seed %d, %s, %s: refusals by second", seed, fault, load)
         .isEmpty();
     assertThat(region.getServedCount() - servedCount).isGreaterThan(1_000);
+  }
+
+  /** Ends at the first seed that fails, so that no change of the schedule hides the defect. */
+  @Test
+  @ExpectedToFail(
+      value = "The backlogs of a long overload, and the takeovers that they cause, outlast it",
+      withExceptions = AssertionError.class)
+  void regionServesTenSecondsAfterAllItsEdgesWereStarved() {
+    for (int seed = 0; seed < 60; seed++) {
+      LoadedRegion region =
+          new LoadedRegion(LOADS.get(seed % LOADS.size()), new SplittableRandom(seed));
+      region.startLoad();
+      region.scheduler.runFor(12 * SECOND);
+      region.cluster.getEdges().forEach(edge -> edge.getHost().setSlowdown(25));
+      region.scheduler.runFor(20 * SECOND);
+      region.cluster.getEdges().forEach(edge -> edge.getHost().setSlowdown(1));
+      long endNanos = region.scheduler.getNowNanos();
+
+      region.scheduler.runFor(GRACE_NANOS + 4 * SECOND);
+
+      assertThat(countFailures(region, endNanos + GRACE_NANOS)).as("seed %d", seed).isEmpty();
+    }
   }
 
   /** Returns at the end of a bounded fault, and at the start of a lasting one. */
