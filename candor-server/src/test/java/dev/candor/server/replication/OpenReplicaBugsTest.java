@@ -73,7 +73,7 @@ class OpenReplicaBugsTest extends ReplicaCluster {
   }
 
   /**
-   * The follower needs 40 s for the log after its snapshot, and gains on the leader all the time.
+   * The follower needs 50 s for the log after its snapshot, and gains on the leader all the time.
    */
   @Test
   @ExpectedToFail(
@@ -93,7 +93,7 @@ class OpenReplicaBugsTest extends ReplicaCluster {
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(10))
         .until(() -> transfers.addAll(listTransfers(follower)));
-    writeMegabytes(40);
+    writeMegabytes(50);
 
     await()
         .atMost(TIMEOUT.multipliedBy(2))
@@ -142,12 +142,15 @@ class OpenReplicaBugsTest extends ReplicaCluster {
     Replica leader = write(1, 10);
     Replica follower = replicas.get((leader.index + 1) % 3);
     follower.stop();
+    String marker = "an entry that the follower lacks";
+    write(1, marker.getBytes(StandardCharsets.UTF_8));
     writeMegabytes(17);
     await()
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(1))
         .ignoreExceptions()
-        .until(() -> FileDamage.findFiles(write(2, 10).path, "log_[01]-.*", "").isEmpty());
+        .until(
+            () -> write(2, 10) != null && FileDamage.findFiles(root, "log_.*", marker).isEmpty());
     return follower;
   }
 
