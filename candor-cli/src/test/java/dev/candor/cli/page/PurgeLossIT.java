@@ -216,6 +216,17 @@ class PurgeLossIT {
         .untilAsserted(() -> assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new"));
   }
 
+  @Test
+  void declaredTagHasTheSpellingThatTheApplicationReceived() throws Exception {
+    startCluster(1);
+
+    loseResponse("/accounts/%7eann/orders", "account-%7eann", false);
+
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(() -> assertThat(cluster.get(reader, PAGE_PATH).body()).isEqualTo("new"));
+  }
+
   /**
    * No node can tell which tags a lost response had (journal/bugs/edge-dies-before-its-purge.md).
    */

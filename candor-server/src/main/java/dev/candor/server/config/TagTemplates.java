@@ -25,8 +25,8 @@ public final class TagTemplates {
   private TagTemplates() {}
 
   /**
-   * Returns the tags of {@code template} for a normalized {@code path} that matches {@code
-   * pattern}. An application may use a segment as it is sent, or its decoded bytes.
+   * Returns the tags of {@code template} for a {@code path} without dot segments whose normal form
+   * matches {@code pattern}. An application may use a segment as it is sent, or its decoded bytes.
    */
   public static Stream<String> expandVariables(String template, PathPattern pattern, String path) {
     return Stream.<UnaryOperator<String>>of(

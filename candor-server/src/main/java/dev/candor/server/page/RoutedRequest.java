@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +49,14 @@ record RoutedRequest(
     return principal != null || exchange.getHeaders().contains(HttpHeaderNames.AUTHORIZATION);
   }
 
-  /** Returns the route's {@code purged_tags} for this path. */
+  /** Returns the route's {@code purged_tags} for this path, as normalized and as forwarded. */
   List<String> listDeclaredTags() {
     return route.purgedTags().stream()
-        .flatMap(template -> TagTemplates.expandVariables(template, route.path(), path))
+        .flatMap(
+            template ->
+                Stream.of(path, target.split("[?#]", 2)[0])
+                    .flatMap(
+                        spelling -> TagTemplates.expandVariables(template, route.path(), spelling)))
         .filter(tag -> tag.length() <= Tags.MAX_LENGTH)
         .distinct()
         .toList();
