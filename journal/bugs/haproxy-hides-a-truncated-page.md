@@ -13,3 +13,7 @@ Found by a model that tested the reverse proxy and wrote none of it.
 **Test.** `LoadBalancerIT.assertTruncationIsVisible`, for both files.
 
 **Cost.** Before 3.2, a browser opens at most six connections to the site, and each watch takes one, as behind the nginx file.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. It read the change and repeated the original case, which passed. It tried no further faults.

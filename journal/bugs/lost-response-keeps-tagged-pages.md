@@ -22,3 +22,11 @@ A stopping edge now waits for each unsafe request until its response timeout, al
 **Still open.** Undeclared tags, pages in `Location` that have no declared tag, and a commit after the response timeout.
 
 **Cost.** Each declared tag adds two small writes to each unsafe request of its route, sent beside those of the path, and the request needs that tag's shard. After a lost response, which any client of the route can cause, the tag's pages are rendered twice a second in every region until the timeout. One that takes longer to render and has a busy input can get 503 meanwhile. A stop can take a response timeout longer.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. A new edge's declared tags were purged by origins of 0.10.0, also at an edge of 0.10.0. A stopping edge waited 9 s for a POST whose client had gone, and its undeclared tag was purged. Pages that render for 0.8 s, with and without an idle input, were served throughout the repeated purges.
+
+**Found and fixed.** A variable stood for the normalized segment and its decoded form, so a lost response to `/accounts/%c3%a9` kept a page with the tag `account-%c3%a9`. The forwarded spelling is now declared too (`PurgeLossIT.declaredTagHasTheSpellingThatTheApplicationReceived`). A tag from any other reading, such as the segment without its `;` parameters or in Latin-1, counts as undeclared.
+
+The original script's case with SIGTERM must run without declared tags, which would hide an edge that does not wait. It passes so.

@@ -11,3 +11,7 @@ Found by a model that tested the clients and wrote none of them.
 **Test.** `AlteredPathIT`, `SessionTest.repeatsAPathThatAProxyMayChange` and `session.test.ts`.
 
 **Cost.** One lookup of a field for each request. A cross-origin read of such a key needs a preflight. Other clients are protected only if they send the field.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. In Chromium behind the decoding nginx location, both writes failed, and the other key kept its value. The manual's location was only read.

@@ -13,3 +13,7 @@ Marking alone would have passed the first case, but not a purge that no read fol
 **Test.** `TtlPageTest.ownerDoesNotServeAPurgedCopyThatItNeverValidated` and `copyFromAStoppingEdgeIsServedWithoutALeaseUnlessItIsPurged`.
 
 **Cost.** One lookup when a `ttl` page is stored. An owner's copy of a render that took over a second is rendered again without a lease, unless a read there has validated it.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. It read the change and repeated the original case, which passed. It tried no further faults.

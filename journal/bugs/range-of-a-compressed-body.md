@@ -21,3 +21,7 @@ A suffix range of an empty body got 416, although it is satisfiable. It now gets
 **Test.** `StaticFileIT.rangeIsNotCutFromACompressedBody`, `rangeLacksTheFieldsThatDescribeTheWholeContent` and `suffixOfAnEmptyBodyIsTheWholeBody`.
 
 **Cost.** A file that is read both whole with gzip and by range is stored twice.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. Ranges were right at two edges, with and without a stored gzip variant, with the `If-Range` of that variant, and with an application that ignores `Range`. If an application compresses without `Vary`, its one stored variant is still cut, with its `Content-Encoding` and `ETag`. The edge cannot tell that from a file that is always encoded, so the manual now names the condition.

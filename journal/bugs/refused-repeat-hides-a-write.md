@@ -13,3 +13,7 @@ Sending writes as POST would have stopped only nginx's default. HAProxy can be t
 **Test.** `UnknownOutcomeTest.answerToARepeatDoesNotProveThatNothingWasWritten`, and the same cases in `session.test.ts`. Three tests asserted the wrong proof, and now assert the opposite or the narrower range: `no503ProvesThatNothingWasWritten` and `followsTheShardsTicksButNeverRetriesBeyondTheRetentionOfTheKey` in `SessionTest`, and the test of refusals in `session.test.ts`.
 
 **Cost.** A write that running origins refuse for its whole timeout, as without a majority, usually ends as unknown and no longer as unavailable. So does one that meets a jump of its shard's ticks by over 2 minutes.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. Behind nginx, no stored write ended as unavailable. The changed tests now forbid the wrong proof, and others keep the cases without a connection or with only a probe.

@@ -13,3 +13,7 @@ Found by a model that tested the connectors and wrote none of them.
 **Limit.** A program that still passes `true` keeps the gap, since the origin never receives that message.
 
 **Cost.** The dependencies of a transaction that rolls back apply too, and an unrelated transaction can get them early.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. A fence, another writer's row or another logical message committed between the declaration and its own transaction. All 12 rounds were ordered, and so were 12 with the new client and origins of 0.10.0. A restart or a table copy in that interval was not tried.

@@ -11,3 +11,7 @@ Found by a model that tested the reverse proxy and wrote none of it.
 **Test.** `UpstreamTlsTest`.
 
 **Cost.** A server that sends unframed bodies over TLS and never sends `close_notify` now gets them truncated, as RFC 9112, 9.8 requires. Over plain HTTP, a crash and an end are the same bytes.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. Bodies of 10 B to 6 MB with a length or chunks arrived whole without `close_notify`, stored or not, also at a client that paused. So did unframed ones with it. All 12 unframed ones without it failed visibly.

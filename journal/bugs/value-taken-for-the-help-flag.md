@@ -11,3 +11,7 @@ Found by a model that tested the clients and wrote none of them.
 **Test.** `CommandsIT.valueThatResemblesAFlagIsWrittenOrRefused`.
 
 **Cost.** `candor put /key --help` exits with 2, and points to `candor put --help`.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. `--help`, `-V` and `--version` after a key or tag exit with 2, and `--help` after options or before a subcommand still prints the usage. `-h` as the only argument is a request for help, so scripts need `--`.

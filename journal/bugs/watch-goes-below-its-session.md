@@ -19,3 +19,11 @@ Found by a model that tested predictions from the code and wrote none of it.
 **Limit.** Versions that the session learns without their keys, through `addVersions`, `recordCommits` or the past of another key, reach an open watch only through its 1 s bound.
 
 **Cost.** A session that writes a watched key faster than its edge learns of it gets no snapshot until it pauses.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. With keys that change 50 times a second, a TypeScript watch never turned stale or went backward beside its session's reads of a watched key, of an absent one, or a second watch.
+
+**Found and fixed.** Only writes of a member counted for its collection. After a read of a member, 9 of 426 snapshots of the collection had an older one; now 0 of 462. Both clients now count the read of a present member, if the body lists stored keys or is empty. Tests: `WatchTest.collectionBelowAMemberThatTheSessionHasReadIsSkipped` and `watch.test.ts`.
+
+**Still open.** A collection of rows can stay below one of its rows, through `limit` or `columns`, and any collection below the version of an absent key. Counting those reads would keep a right watch stale for as long as they go on. An absent member needs a comparison with the body for each key, which was not built; `watch.test.ts` has the expected failure. A read of a collection does not count for a watch of its member.

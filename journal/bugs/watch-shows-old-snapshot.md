@@ -52,3 +52,7 @@ Since no edge can bound that, a GET or POST without `checks_age` now gets 400 `u
 The tester is a model that wrote none of the change, and used real processes.
 
 An edge's clocks ran 8% fast and 8% slow under libfaketime, twice each. In 172 heartbeats, `sent_at_ms` never exceeded the real time, and moved by at most 3 ms against it in 10 s. After the origin was paused, no `current_at_ms` lay after the pause.
+
+## Independent test of the refusal
+
+The tester is a model that wrote none of the change, and used real processes. The script of a slow link behind a load balancer relied on pacing. With only `checks_age` added, its client claims a check that it does not make, and receives snapshots 17 s old. Its replacement requires the refusal without the parameter, makes the check, and allows 1 s in place of 5 s. It showed none later than 0.9 s behind nginx or HAProxy, and reconnected about 20 times in 30 s.
