@@ -138,34 +138,23 @@ class PostgresCostIT {
     database.execute(
         "INSERT INTO titles SELECT id, repeat('x', 1000) FROM generate_series(1, 300) id");
     cluster.awaitBody("/first", "[{\"id\":1}]");
-    long splitCount = cluster.getCounter("split_transactions");
 
-    database.execute("DELETE FROM titles");
-
-    cluster.awaitBody("/first", "[]");
-    assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount + 1);
+    assertLargeTransaction("DELETE FROM titles", "/first", "[]");
   }
 
   @Test
   void membersOfARoutesCollectionCountWithTheirIndex() throws Exception {
     cluster.awaitBody("/cart", "[]");
-    long splitCount = cluster.getCounter("split_transactions");
 
-    database.execute("INSERT INTO items SELECT generate_series(1, 3000)");
-
-    cluster.awaitBody("/cart/3000", "{\"id\":3000}");
-    assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount + 1);
+    assertLargeTransaction(
+        "INSERT INTO items SELECT generate_series(1, 3000)", "/cart/3000", "{\"id\":3000}");
   }
 
   @Test
   void deleteOfWideMembersCountsTheirBodies() throws Exception {
     loadDocuments(200);
-    long splitCount = cluster.getCounter("split_transactions");
 
-    database.execute("DELETE FROM documents");
-
-    cluster.awaitBody("/revisions", "[]");
-    assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount + 1);
+    assertLargeTransaction("DELETE FROM documents", "/revisions", "[]");
   }
 
   /**
@@ -216,6 +205,14 @@ class PostgresCostIT {
               assertThat(body).doesNotContain("being indexed");
               return body.equals(bestBody);
             });
+  }
+
+  private static void assertLargeTransaction(String statement, String key, String expectedBody)
+      throws Exception {
+    long splitCount = cluster.getCounter("split_transactions");
+    database.execute(statement);
+    cluster.awaitBody(key, expectedBody);
+    assertThat(cluster.getCounter("split_transactions")).isEqualTo(splitCount + 1);
   }
 
   private static void loadDocuments(int rowCount) throws Exception {
