@@ -9,7 +9,7 @@ import java.util.Base64;
  * type of each row and collection carries them, because the serving node's settings can be those of
  * another table.
  *
- * @param tableHash stands for the table's name
+ * @param tableHash stands for the table's name, its shard, and the name of that shard's database
  * @param accessHash stands for the routes that say who may read {@code keys}
  */
 public record RowSource(WildcardPattern keys, int tableHash, int accessHash) {

@@ -155,7 +155,7 @@ public record PostgresConfig(
         transactionBuffer);
   }
 
-  private List<String> listDatabaseNames() {
+  List<String> listDatabaseNames() {
     return shards.stream().map(url -> url.replaceFirst(".*?//[^/]+/([^?]*).*", "$1")).toList();
   }
 

@@ -1,21 +1,25 @@
 package dev.candor.server.config;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.core.collection.RowSource;
 import dev.candor.core.collection.WildcardPattern;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Relates the {@link RowSource} of a table's rows to one settings file. */
 public final class TableAccess {
   private final CollectionRules rules;
   private final List<PostgresConfig.Table> tables;
+  private final List<String> databaseNames;
   private final boolean allowsAnonymous;
 
   public TableAccess(
       List<RouteConfig> routes, @Nullable PostgresConfig postgres, boolean allowsAnonymous) {
     rules = new CollectionRules(routes, postgres);
     tables = postgres == null ? List.of() : postgres.tables();
+    databaseNames = postgres == null ? List.of() : postgres.listDatabaseNames();
     this.allowsAnonymous = allowsAnonymous;
   }
 
@@ -30,21 +34,24 @@ public final class TableAccess {
   }
 
   /** Returns null if anyone may read every row of {@code table}. */
-  public @Nullable RowSource findSource(PostgresConfig.Table table) {
+  public @Nullable RowSource findSource(PostgresConfig.Table table, int shard) {
     WildcardPattern keys = formatKeys(table);
     List<Map.Entry<String, String>> readers = rules.listReadersByRoute(keys, allowsAnonymous);
     return hasOnlyReaders(readers, CollectionRules.ANYONE)
         ? null
-        : new RowSource(keys, table.table().hashCode(), readers.toString().hashCode());
+        : new RowSource(keys, computeTableHash(table, shard), readers.toString().hashCode());
   }
 
-  /** Returns whether these settings map the table of {@code source} to its keys. */
+  /**
+   * Returns whether these settings map the table of {@code source}, in its database, to its keys.
+   */
   public boolean listsTable(RowSource source) {
     return tables.stream()
+        .filter(table -> formatKeys(table).equals(source.keys()))
         .anyMatch(
             table ->
-                table.table().hashCode() == source.tableHash()
-                    && formatKeys(table).equals(source.keys()));
+                IntStream.range(0, databaseNames.size())
+                    .anyMatch(shard -> computeTableHash(table, shard) == source.tableHash()));
   }
 
   /** Returns whether these routes admit no reader of the rows whom their shard's routes refuse. */
@@ -53,6 +60,12 @@ public final class TableAccess {
         rules.listReadersByRoute(source.keys(), allowsAnonymous);
     return readers.toString().hashCode() == source.accessHash()
         || hasOnlyReaders(readers, CollectionRules.WRITERS);
+  }
+
+  /** Omits the hosts, which change in a failover while the rows stay the same. */
+  private int computeTableHash(PostgresConfig.Table table, int shard) {
+    return Hashing.murmur3_32()
+        .hashCharsToInt(shard + "/" + databaseNames.get(shard) + "/" + table.table());
   }
 
   private static boolean hasOnlyReaders(List<Map.Entry<String, String>> readers, String expected) {

@@ -32,7 +32,7 @@ final class PrivateTables {
     var access = new TableAccess(node.routes(), node.postgres(), allowsAnonymous);
     for (PostgresConfig.Table table : tables) {
       if (access.hasTable(table)) {
-        sourcesByTable.put(table, access.findSource(table));
+        sourcesByTable.put(table, access.findSource(table, node.origin().shard()));
       }
     }
     sources = tables.stream().map(sourcesByTable::get).filter(Objects::nonNull).toList();

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BodyPolicyTest {
   private final NodeConfig config =
@@ -91,10 +92,7 @@ class BodyPolicyTest {
           """)
   void privateRowNeedsItsTableOrItsAccessInTheNodesSettings(
       String access, String table, boolean isPermitted) {
-    NodeConfig origin = parseSettings("access: jwt", "{table: users, key: '/users/{id}'}");
-    RowSource source =
-        new TableAccess(origin.routes(), origin.postgres(), false)
-            .findSource(origin.postgres().tables().getFirst());
+    RowSource source = createUserSource();
     NodeConfig edge = parseSettings(access, table);
     var edgePolicy = new BodyPolicy(edge.routes(), edge.postgres(), false);
     var row = new Value(new Version(0, 1, 0), source.formatType(), new byte[] {'{', '}'});
@@ -116,6 +114,49 @@ class BodyPolicyTest {
 
     assertThat(edgePolicy.findRefusal("/users/1", row) == null).isEqualTo(isPermitted);
     assertThat(edgePolicy.findRefusal("/users/1/all", collection) == null).isEqualTo(isPermitted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "public, a/other, false",
+    "jwt, a/other, true",
+    "public, 'b:5433,c/db?user=edge', true"
+  })
+  void tableOfAnotherDatabaseOpensNoRow(String access, String address, boolean isPermitted) {
+    assertThat(isUserRowPermitted(access, "shards: ['jdbc:postgresql://" + address + "']"))
+        .isEqualTo(isPermitted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A row's source does not name its system",
+      withExceptions = AssertionError.class)
+  void tableOfAnotherSystemOpensNoRow() {
+    assertThat(
+            isUserRowPermitted(
+                "public", "shards: ['jdbc:postgresql://b/db'], system_identifiers: {0: 2}"))
+        .isFalse();
+  }
+
+  /** The row is from the private table users of a/db, and the edge lists a table of that name. */
+  private static boolean isUserRowPermitted(String access, String postgresSettings) {
+    NodeConfig edge =
+        ConfigLoader.parse(
+            """
+            routes: [{path: '/users/{id}/**', access: %s}]
+            postgres: {%s, tables: [{table: users, key: '/users/{id}'}]}
+            """
+                .formatted(access, postgresSettings));
+    var row =
+        new Value(new Version(0, 1, 0), createUserSource().formatType(), new byte[] {'{', '}'});
+    return new BodyPolicy(edge.routes(), edge.postgres(), false).findRefusal("/users/1", row)
+        == null;
+  }
+
+  private static RowSource createUserSource() {
+    NodeConfig origin = parseSettings("access: jwt", "{table: users, key: '/users/{id}'}");
+    return new TableAccess(origin.routes(), origin.postgres(), false)
+        .findSource(origin.postgres().tables().getFirst(), 0);
   }
 
   private static NodeConfig parseSettings(String access, String table) {
