@@ -12,4 +12,9 @@
 
 **Cost.** One map entry for each edge. After a fleet shrinks, its groups are smaller instead of fewer.
 
-**Not covered.** A restarted auditor groups the edges anew, so it can miss one that was already stale.
+**Not covered.** A restarted auditor misses an edge that was already stale.
+
+## Independent test
+
+A model that wrote none of the fix showed that gap with two edges in one group (`AuditorIT.restartedAuditorCatchesAnEdgeThatWasAlreadyStale`, expected to fail). Saving the groups would therefore not close it: each run also has new keys, because a write of the previous run may still take effect.
+A fix must save the groups, and probe the previous run's keys with a check that tolerates those writes. It was not built.

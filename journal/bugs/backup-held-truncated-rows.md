@@ -17,3 +17,7 @@
 **Tests.** `CollectionModelTest.backupHasNoHiddenRowAndStaysConsistent`, `SingleCopyStoreTest.backupOmitsTruncatedRows`.
 
 **Cost.** A backup scans those tables once more. After its restore, the copy writes all rows of a withheld table instead of those that differ.
+
+## Independent test
+
+A model that wrote none of the fix took backups from two of three replicas just after the TRUNCATE of 200,000 private rows with 2,000 collections. It found no former value in either. After each restore on three replicas, the rows and collections that it compared equaled the database, and new rows and updates arrived.

@@ -17,3 +17,7 @@
 **Tests.** `SingleCopyCrashTest.failedSyncOfTheManifestLosesNoCommit` fails the real `fsync`. `leftoverOfAnotherIngestionReplacesNoMissingTable` covers a wrong file of the same size.
 
 **Cost.** A table of up to one buffer stays on the disk while flushes fail. A store that 0.10.0 has already left in this state still needs its backup.
+
+## Independent test
+
+A model that wrote none of the fix failed that sync on a single copy, and on all three replicas at once, each on its own ext4 file system. It cut the power during EIO, during ENOSPC, and 8 s after an EIO had ended. Every start succeeded, and about 100 acknowledged values of 500 KB were intact each time.

@@ -17,3 +17,7 @@
 **Test.** `CollectionAgreementTest`.
 
 **Cost.** A change takes effect once the leader and a majority have it. A leader without a majority sends ten datagrams a second to each voter. Replicas of 0.10.0 ignore the query, so they count toward no majority.
+
+## Independent test
+
+A model that wrote none of the fix read and wrote a collection's key every 10 ms during the first start of three replicas, three times. No PUT was stored. The first 5 or 6 reads were 404, before the definition's commit, against 6 to 10 with 0.10.0. A stored collection stayed whole across handovers between replicas of 0.10.0 and the new release.

@@ -17,3 +17,7 @@
 **Test.** `CollectionRulesTest.limitedBookComparesOnlyAndAllTermsOfItsOrder`. One case of `publicBookServesOnlyDefinitionsThatShowNoMoreThanItsOwn` expected the bug: it permitted a further term, which can show a tied row that the node's own order omits. It now expects a refusal.
 
 **Cost.** A collection with `limit` and `columns`, whose table's primary key is not the columns of its `key` in that order, is indexed once more after the upgrade. Until then, upgraded nodes refuse it if its members are more private.
+
+## Independent test
+
+A model that wrote none of the fix checked the changed case of `publicBookServesOnlyDefinitionsThatShowNoMoreThanItsOwn`. It is stricter: the former input is now refused, and a new one keeps the permitted subset of columns and rows.

@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the auditor against real clusters, one of which has edges with a broken lease rule. */
 class AuditorIT {
@@ -73,6 +74,23 @@ class AuditorIT {
               () ->
                   assertThat(Files.readString(accessLog))
                       .containsPattern("\"edge-1-0\".*\"proven_age_ms\":\\d{4}"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each run has new keys, which an edge without a lease has not cached",
+      withExceptions = AssertionError.class)
+  void restartedAuditorCatchesAnEdgeThatWasAlreadyStale() throws Exception {
+    try (LocalCluster cluster =
+        startCluster("--edge-java-options=-Xbootclasspath/a:" + writeBrokenLeaseRule())) {
+      startAuditor();
+      waitForReport(report -> report.at("/edges/checked_count").asInt() == 2);
+      auditor.destroy();
+      auditor.waitFor();
+      cluster.getControl().partitionRegion("region-1");
+
+      assertThat(runAuditor("--duration=5s").stdout()).contains("violation of freshness");
     }
   }
 
