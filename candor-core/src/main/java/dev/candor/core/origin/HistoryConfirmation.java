@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The {@link ShardSurvey} is complete.
- *   <li>Each seed has answered, or has no process. An edge keeps its positions only in memory.
+ *   <li>Each seed has answered. A refused connection can come from a firewall before a running one.
  *   <li>The reported ticks have stopped rising. Otherwise the directory's source still serves.
  * </ul>
  */
@@ -54,7 +54,8 @@ final class HistoryConfirmation {
   /** Sends the queries that are due, and returns what is missing, or null if nothing is. */
   @Nullable String pollObstacle(long nowNanos) {
     survey.queryShards(nowNanos);
-    List<Address> silentSeeds = startupWait.querySeeds(nowNanos);
+    startupWait.querySeeds(nowNanos);
+    List<Address> silentSeeds = startupWait.listSilentSeeds();
     List<Integer> silentShards = survey.listSilentShards(nowNanos);
     if (!isQuiet(nowNanos)) {
       return "its peers have yet to show that the shard's former origins have stopped";
@@ -65,7 +66,7 @@ final class HistoryConfirmation {
     }
     return silentSeeds.isEmpty()
         ? null
-        : "the seeds %s have not reported their positions. Connect them, and give them the same 'shards'"
+        : "the seeds %s have not reported their positions. Start and connect them, and give them the same 'shards'"
             .formatted(silentSeeds);
   }
 

@@ -386,9 +386,17 @@ public final class OriginNode implements StateMachine {
       deadlineNanos =
           Math.min(deadlineNanos, leaderProbe.reportRollback(rollback.seenPosition(), nowNanos));
       deadlineNanos = Math.min(deadlineNanos, survey.queryShards(nowNanos));
+      if (mayHaveServingSource()) {
+        // In a cluster of one shard, only the seeds' answers show that the source still serves.
+        startupWait.querySeeds(nowNanos);
+      }
     }
     deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos));
     return Math.min(deadlineNanos, fillService.poll(nowNanos));
+  }
+
+  private boolean mayHaveServingSource() {
+    return isColdStart() && HistoryIds.isAdoptedOrRestored(historyIds.getAsLong());
   }
 
   private void onSealed(Delta delta, long nowNanos) {
@@ -560,9 +568,7 @@ public final class OriginNode implements StateMachine {
     public void onSeenPosition(Peer peer, Position seenPosition, long highestTick, long nowNanos) {
       context.clock().advanceTo(Math.max(highestTick, seenPosition.tick()), nowNanos);
 
-      if (seenPosition.isKnown()
-          && isColdStart()
-          && HistoryIds.isAdoptedOrRestored(historyIds.getAsLong())) {
+      if (seenPosition.isKnown() && mayHaveServingSource()) {
         confirmation.recordSeenTick(peer.address(), seenPosition.tick(), nowNanos);
       }
       EpochChain chain = getChain();

@@ -36,6 +36,7 @@ final class StartupWait {
   private final List<Address> peers = new ArrayList<>();
 
   private final BitSet pendingQueryIds = new BitSet();
+  private final BitSet answeredQueryIds = new BitSet();
   private final BitSet answeredShards = new BitSet();
   private final int[] seedIds;
   private boolean isRemembered = true;
@@ -73,9 +74,14 @@ final class StartupWait {
   }
 
   void recordAnswer(int queryId) {
+    if (queryId >= peers.size()) {
+      return;
+    }
     pendingQueryIds.clear(queryId);
-    if (queryId < peers.size() && findShard(peers.get(queryId)) >= 0) {
-      answeredShards.set(findShard(peers.get(queryId)));
+    answeredQueryIds.set(queryId);
+    int shard = findShard(peers.get(queryId));
+    if (shard >= 0) {
+      answeredShards.set(shard);
     }
   }
 
@@ -97,6 +103,11 @@ final class StartupWait {
     if (isLeading && !isSkipped) {
       queryingNanos += nextQueryNanos == Stamps.NONE ? 0 : elapsedNanos;
       followDirectory();
+      for (int queryId : pendingQueryIds.stream().toArray()) {
+        if (isExcused(peers.get(queryId))) {
+          pendingQueryIds.clear(queryId);
+        }
+      }
       queryPeers(pendingQueryIds.stream().toArray(), nowNanos);
     }
     long remainingNanos = minStartupWaitNanos - listeningNanos;
@@ -106,10 +117,17 @@ final class StartupWait {
             : POLL_INTERVAL_NANOS);
   }
 
-  /** Queries every seed again if that is due, and lists those that may run but never answered. */
-  List<Address> querySeeds(long nowNanos) {
+  /** Queries every seed again if that is due. */
+  void querySeeds(long nowNanos) {
     queryPeers(seedIds, nowNanos);
-    return IntStream.of(seedIds).filter(pendingQueryIds::get).mapToObj(peers::get).toList();
+  }
+
+  /** Lists the seeds that never answered, including those that refuse connections. */
+  List<Address> listSilentSeeds() {
+    return IntStream.of(seedIds)
+        .filter(queryId -> !answeredQueryIds.get(queryId))
+        .mapToObj(peers::get)
+        .toList();
   }
 
   /** Adds the origins that an announcement has named since the last call. */
@@ -130,16 +148,11 @@ final class StartupWait {
   }
 
   private void queryPeers(int[] queryIds, long nowNanos) {
-    boolean isQueryDue = nowNanos >= nextQueryNanos;
-    if (isQueryDue) {
+    if (nowNanos >= nextQueryNanos) {
       nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
-    }
-    for (int queryId : queryIds) {
-      Address peer = peers.get(queryId);
-      if (isExcused(peer)) {
-        pendingQueryIds.clear(queryId);
-      } else if (isQueryDue) {
-        context.network().send(peer, new BroadcastMessage.PositionQuery(context.shard(), queryId));
+      for (int queryId : queryIds) {
+        var query = new BroadcastMessage.PositionQuery(context.shard(), queryId);
+        context.network().send(peers.get(queryId), query);
       }
     }
   }

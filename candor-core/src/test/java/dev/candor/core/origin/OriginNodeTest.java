@@ -750,11 +750,7 @@ class OriginNodeTest {
     advanceMillis(1_100);
     isPartitioned = true;
     isRefusing = refuses;
-    switch (kind) {
-      case "restored" -> historyId = HistoryIds.markRestored(2);
-      case "adopted" -> historyId = HistoryIds.markAdopted(2);
-      default -> evidence = DirectoryEvidence.COPIED;
-    }
+    setDirectoryKind(kind);
 
     start(0, oldDisk);
 
@@ -800,6 +796,43 @@ class OriginNodeTest {
     advanceMillis(10);
 
     assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restored", "adopted", "copied"})
+  void replacedDirectoryWaitsForASeedThatRefusesConnections(String kind) {
+    topology = new Topology(TOPOLOGY.origins(), List.of(SEED_ALIAS), TOPOLOGY.placement());
+    isRefusing = true;
+    setDirectoryKind(kind);
+
+    start(0, storages[0].store);
+
+    assertNotServingForMillis(4 * SILENCE_TIMEOUT_MILLIS);
+    assertThat(nodes[0].findConfirmationObstacle()).contains("the seeds [seed:9]");
+    answerSeedQueries(Position.NONE);
+    advanceMillis(100);
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.SERVING);
+  }
+
+  @Test
+  void rolledBackRestoreLearnsFromASeedWhetherItsSourceServes() {
+    isolateFirstShard();
+    MemoryStore backup = storages[0].store.createCopy();
+    write(0);
+    Position position = nodes[0].getStatus().position();
+    topology = new Topology(topology.origins(), List.of(SEED_ALIAS), topology.placement());
+    historyId = HistoryIds.markRestored(2);
+    start(0, backup);
+
+    for (int count = 1; count <= 20; count++) {
+      assertNotServingForMillis(100);
+      answerSeedQueries(new Position(position.lineage(), position.tick() + count * 100L));
+    }
+
+    assertThat(nodes[0].getStatus().state()).isEqualTo(State.ROLLED_BACK);
+    assertThat(nodes[0].hasServingSource()).isTrue();
+    advanceMillis(300);
+    assertThat(nodes[0].hasServingSource()).isFalse();
   }
 
   @Test
@@ -909,6 +942,24 @@ class OriginNodeTest {
     advanceMillis(1_000);
 
     assertThat(write(1, lost)).isInstanceOf(Refused.class);
+  }
+
+  private void setDirectoryKind(String kind) {
+    switch (kind) {
+      case "restored" -> historyId = HistoryIds.markRestored(2);
+      case "adopted" -> historyId = HistoryIds.markAdopted(2);
+      default -> evidence = DirectoryEvidence.COPIED;
+    }
+  }
+
+  private void answerSeedQueries(Position position) {
+    for (Message message : List.copyOf(seedMessages)) {
+      if (message instanceof BroadcastMessage.PositionQuery query) {
+        nodes[0].onMessage(
+            EDGE, new BroadcastMessage.PositionAnswer(0, query.queryId(), position), nowNanos);
+      }
+    }
+    seedMessages.clear();
   }
 
   /** Restarts shard 0 as the only shard, which no other origin witnesses. */
