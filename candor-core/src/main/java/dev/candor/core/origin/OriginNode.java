@@ -378,7 +378,8 @@ public final class OriginNode implements StateMachine {
     }
     if (getSequencer() != null) {
       leaderProbe.recordServing(nowNanos);
-    } else if (leaderProbe.isColdStart()) {
+    } else if (leadership == null || leaderProbe.isColdStart()) {
+      // A follower's clock needs every jump of the leader's ticks, to count a failover's downtime.
       deadlineNanos = Math.min(deadlineNanos, leaderProbe.queryReplicas(nowNanos));
     }
     OriginStatus.Rollback rollback = getSequencer() == null ? getStatus().rollback() : null;

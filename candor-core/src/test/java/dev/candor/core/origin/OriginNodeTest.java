@@ -549,6 +549,29 @@ class OriginNodeTest {
   }
 
   @Test
+  void followerKeepsUpWithAJumpOfItsLeadersTicks() {
+    isPartitioned = true;
+    topology = REPLICATED_TOPOLOGY;
+    start(0, storages[0].store);
+    nodes[0].stopLeading();
+    Peer leader = new Peer("leader", Role.ORIGIN, "r", OTHER_REPLICA, 1);
+
+    for (int jumpCount = 0; jumpCount < 2; jumpCount++) {
+      long leaderTick = nodes[0].getClockTick(nowNanos) + 60_000;
+      replicaMessages.clear();
+      advanceMillis(300);
+      for (Message message : replicaMessages) {
+        if (message instanceof OriginMessage.TickQuery query) {
+          var report = new OriginMessage.TickReport(query.queryNanos(), 0, leaderTick, 0);
+          nodes[0].onMessage(leader, report, nowNanos);
+        }
+      }
+
+      assertThat(nodes[0].getClockTick(nowNanos)).isGreaterThanOrEqualTo(leaderTick);
+    }
+  }
+
+  @Test
   void missingEpochsWithoutWritesAreNoRollback() {
     write(0);
     MemoryStore backup = storages[0].store.createCopy();
