@@ -27,3 +27,10 @@ The remainder is expected to fail in `onlyOriginRefusesAnOldDiskAfterAReboot` an
 Tests whose `cp` stood for a snapshot now link the lock file, so that they still test a start without this evidence.
 
 **Cost.** Four stores to memory for each commit with writes. After a reboot or `store init`, a shard starts in 5 s and not 1 s while another is stopped. Copied files wait for the other shards once.
+
+## Independent test
+
+A model that wrote none of the change upgraded a replicated shard, a single copy and an edge from 0.10.0 under load, one at a time. It then killed all of them and cleared their tmpfs records, and did that again to the replicated shard while the other nodes were paused.
+Each start served without an operator, and no read was wrong. An old file-level copy waited for a seed whose packets were dropped, but [not for one whose connections were rejected](refusing-seed-confirmed-an-old-copy.md).
+
+The tests that now link the lock file are stricter than with `cp`, which would pass through the new wait.

@@ -25,7 +25,7 @@ A single copy's [host record](old-disk-served-without-a-witness.md) adds the jum
 | One epoch or two? | Two. The first one's link keeps lost versions in `Candor-After` refused | One link cannot both exclude the lost ticks and contain the raised version |
 | A jump? | Yes. It covers a clock that is behind, and the auditor knows it from `accept-loss` | The wall clock alone |
 | Does a move raise versions? | No. It loses nothing, so entity tags stay valid | |
-| Does a seed that refuses connections block? | No. An edge has its positions only in memory, so once started it would answer that it knows none. A firewall that rejects packets hides a running seed in this way, but the versions are raised anyway | Every restore with stopped edges would need an operator, for no information |
+| Does a seed that refuses connections block? | Yes, until it starts or an operator runs `accept-loss` | To excuse it, since a stopped edge knows no position. That [let an old copy serve](refusing-seed-confirmed-an-old-copy.md) |
 | How is a running source found? | By a witness whose ticks rise | A probe of the former addresses in the command. Another service may have the port by then, and the operator's host may lack the path |
 
 `accept-loss` ends the wait for seeds, and for shards whose hosts refuse connections, which the [restore across a placement change](backup-from-before-a-moved-key.md) needs. It never ends the wait for a silent shard or a serving source.
@@ -37,3 +37,20 @@ The admission after 2 s of silent probes stays. It guards only against wrong set
 Two tests had a restored shard serve while the other was stopped. `LostDependencyTest` now starts that one first, and `StoredSettingsTest.backupWithAKeyThatMovedLaterServesOnceThatIsDeleted` runs `accept-loss`. Their assertions are unchanged.
 
 **Cost.** A restored or moved shard is down while another shard lacks its majority, and starts about 1 s later beside witnesses. After a restore, edges fetch every key again and entity tags change. A new shard commits one more epoch. The store format is unchanged: release 0.10.0 ignores the new key.
+
+## Independent test
+
+A model that wrote none of the change ran these on real processes.
+
+| Case | Result |
+| --- | --- |
+| Two shards restored at once with TLS, one at a new address; the waiting leader killed | The successor waited too. Both then served above the lost versions |
+| `If-Match` after a restore | 412 for the backup's tag and the lost one, 204 for the new one. A lost `Candor-After` got `lost_version` |
+| A watch, and an edge of 0.10.0, across a restore that lost nothing | Both got the raised versions, also of absent keys |
+| A reset beside the running majority, under load | Refused, as was `accept-loss`. No request to the majority failed |
+| A restored shard that reboots alone after its confirmation | Served without an operator |
+| A seed behind a firewall that rejects connections | [An old copy served](refusing-seed-confirmed-an-old-copy.md) |
+| A restore of the only shard beside its source | [`accept-loss` succeeded](loss-was-accepted-beside-a-serving-source.md) |
+| A move of a shard that was once restored | Raises the versions again, because `store adopt` cannot tell whether the restore was confirmed. That is safe, and the manual now says so |
+
+The changes to `LostDependencyTest` and `StoredSettingsTest` follow the new procedure, and keep every assertion.

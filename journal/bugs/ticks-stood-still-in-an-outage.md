@@ -26,3 +26,8 @@ A restart did the same if the ticks led the wall clock. There, a session's fence
 
 **Open.** The offsets are saved once a second, off the mesh thread, and an earlier release saved none. A lead that a peer passed on in the last second before a crash is therefore lost, as is the lead at an upgrade. That matters only if no origin with current ticks is reachable at the next start.
 Saving before each seal would let a stalled disk stop the mesh thread. Expected to fail: `DowntimeTicksTest.ticksCountTheDowntimeIfTheirLeadWasNotSaved`.
+
+## Independent test
+
+A model that wrote none of the change stepped a leader's wall clock before a failover of 20 s. The ticks counted it with an edge in reach, and [stood still without one](ticks-stood-still-in-a-failover.md).
+Reboots of a whole cluster under load, with their jumps, showed no wrong read.
