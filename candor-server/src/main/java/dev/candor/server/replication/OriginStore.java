@@ -250,6 +250,8 @@ public final class OriginStore implements ShardStore {
       if (failure != null) {
         return failure;
       }
+      // The request is retried, and a port in use must not cost a Raft server each time.
+      links.bindPort();
     }
     var replicated = new ReplicatedStore(newGroup, directory, clock, startNanos);
     replicated.setHandoverAction(handoverAction);

@@ -155,6 +155,7 @@ final class RaftReplica implements AutoCloseable {
     try {
       transport.installVoters(server.getDivision(group.getGroupId()));
       server.start();
+      transport.startListening();
       replayLog(stateMachine);
       gate.checkMemory(stateMachine.loadHistory(), stateMachine.getBounds());
     } catch (IOException | RuntimeException e) {

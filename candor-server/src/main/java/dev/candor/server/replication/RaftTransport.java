@@ -135,7 +135,12 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   }
 
   @Override
-  public void start() throws IOException {
+  public void start() {
+    // After a failure here, Ratis would ignore close() and leak its threads; see startListening.
+  }
+
+  /** Accepts calls. Must follow the start of the server. */
+  void startListening() throws IOException {
     links.listen(
         (type, payload, callerList) -> {
           if (type == ELECT && !group.members().getQuorum().isVoter()) {

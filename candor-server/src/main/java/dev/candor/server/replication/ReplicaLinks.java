@@ -126,13 +126,17 @@ final class ReplicaLinks implements AutoCloseable {
     return new InetSocketAddress(group.config().listen().host(), port);
   }
 
-  void listen(Handler handler) throws IOException {
+  void bindPort() throws IOException {
     try {
       listener.bind(getBindAddress());
     } catch (IOException e) {
       throw new IOException(
           "cannot listen for replicas on " + getBindAddress() + ": " + e.getMessage(), e);
     }
+  }
+
+  void listen(Handler handler) throws IOException {
+    bindPort();
     Thread.ofPlatform().name("replica-accept").daemon().start(() -> acceptConnections(handler));
   }
 

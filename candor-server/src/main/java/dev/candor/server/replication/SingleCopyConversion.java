@@ -59,9 +59,10 @@ final class SingleCopyConversion {
     directory.writeFile(MARKER_FILE, "");
     group.memory().discardState();
     RocksStore database = source.getDatabase();
-    RaftReplica replica = target.startOnBorrowedStore(database);
+    RaftReplica replica = null;
     boolean isTakenOver = false;
     try {
+      replica = target.startOnBorrowedStore(database);
       long term = awaitTerm(replica);
       if (!leadership.commitLock.tryLock(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new IOException("a commit has not ended for " + TIMEOUT.toSeconds() + " s");
@@ -86,7 +87,10 @@ final class SingleCopyConversion {
       }
     } finally {
       if (!isTakenOver) {
-        replica.close();
+        if (replica != null) {
+          replica.close();
+        }
+        removeLeftovers(directory, group.members());
       }
     }
   }

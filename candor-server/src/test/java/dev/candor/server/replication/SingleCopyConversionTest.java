@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.core.lease.LeaseClock;
@@ -16,10 +17,13 @@ import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.SingleCopyStore;
 import dev.candor.server.store.StoreBootstrap;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,6 +95,55 @@ class SingleCopyConversionTest implements ShardStore.Listener {
   }
 
   @Test
+  void portInUseRefusesTheConversionUntilItIsFree() throws Exception {
+    StoreBootstrap.initialize(createConfig(0));
+    OriginStore single = startOrigin(0, resources);
+    startOrigin(1, resources);
+    var request =
+        new ReplicaRequest(ReplicaRequest.Action.ADD, createConfig(1).getOwnReplica().toReplica());
+
+    try (var _ = occupyReplicationPort()) {
+      await()
+          .atMost(ReplicaCluster.TIMEOUT)
+          .until(() -> single.submitRequest(request).detail().contains("cannot listen"));
+    }
+
+    assertThat(root.resolve("origin-0").resolve(DataDirectory.RAFT_DIRECTORY)).doesNotExist();
+    assertThat(log.append(createPut(0))).isTrue();
+    addSecondOrigin(single);
+  }
+
+  @Test
+  void failedStartOfTheServerLeavesNoThreadsOrFiles() throws Exception {
+    NodeConfig config = createConfig(0);
+    StoreBootstrap.initialize(config);
+    DataDirectory directory = resources.push(DataDirectory.lock(config.origin().dataDir()));
+    StoreBootstrap bootstrap = StoreBootstrap.open(directory, config);
+    var members = new ShardMembers(config, bootstrap.getIdentity(), config.toTopology().replicas());
+    SingleCopyStore single = resources.push(SingleCopyStore.openExisting(directory, 1 << 20));
+    ReplicaGroup group = ReplicaGroup.create(config, bootstrap, members, null, null);
+    var replicated = new ReplicatedStore(group, directory, clock, 0);
+    resources.push(occupyReplicationPort());
+    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+
+    assertThatThrownBy(
+            () ->
+                SingleCopyConversion.convertStore(group, directory, single, null, replicated, this))
+        .hasMessageContaining("cannot listen");
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(Thread.getAllStackTraces().keySet())
+                    .filteredOn(thread -> !earlierThreads.contains(thread))
+                    .extracting(Thread::getName)
+                    .noneMatch(name -> name.contains("@group-")));
+    assertThat(directory.resolve(DataDirectory.RAFT_DIRECTORY)).doesNotExist();
+    single.append(createPut(0));
+    assertHasKeys(single, 1);
+  }
+
+  @Test
   void diskFromBeforeTheConversionLeadsNoSecondShard() throws Exception {
     StoreBootstrap.initialize(createConfig(0));
     Path disk = root.resolve("origin-0");
@@ -147,6 +200,14 @@ class SingleCopyConversionTest implements ShardStore.Listener {
 
     assertThat(restarted.isReplicated()).isFalse();
     assertHasKeys(restarted, 2);
+  }
+
+  private ServerSocket occupyReplicationPort() throws IOException {
+    NodeConfig config = createConfig(0);
+    return new ServerSocket(
+        config.getOwnReplica().toReplica().replicationPort(),
+        1,
+        InetAddress.getByName(config.listen().host()));
   }
 
   private void addSecondOrigin(OriginStore first) {
