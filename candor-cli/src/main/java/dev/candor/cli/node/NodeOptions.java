@@ -9,6 +9,7 @@ import dev.candor.server.admin.NodeHost;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
+import dev.candor.server.log.FatalErrors;
 import dev.candor.server.log.StandardError;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -225,6 +226,7 @@ final class NodeOptions {
           first.security().isEnabled(),
           first.role() == Role.ORIGIN ? first.toTopology().origins().getFirst().size() : 1);
     }
+    FatalErrors.installHandler();
     NodeHost nodes = NodeHost.create(configs, factory, channel::createShaper);
     if (!isFirstStart || !isStartDeferred) {
       nodes.startNodes();

@@ -11,6 +11,7 @@ import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.HttpServer;
 import dev.candor.server.http.PathCheck;
 import dev.candor.server.log.AccessLog;
+import dev.candor.server.log.FatalErrors;
 import dev.candor.server.log.JsonLinesFile;
 import dev.candor.server.log.LatencyHistogram;
 import dev.candor.server.log.RequestObserver;
@@ -46,8 +47,6 @@ public final class NodeRuntime implements AutoCloseable {
   /** Exceeds the 2 s within which an edge answers or refuses a read. */
   private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final int WATCHDOG_EXIT_CODE = 70;
-
   private final ResourceStack resources = new ResourceStack();
   private final NodeContext context;
   private final ManagedNode node;
@@ -77,7 +76,7 @@ public final class NodeRuntime implements AutoCloseable {
                         thread.executor(),
                         thread.batchCounter(),
                         context.config().admin().watchdogTimeout(),
-                        () -> StandardError.flushAndHalt(WATCHDOG_EXIT_CODE)))
+                        () -> StandardError.flushAndHalt(FatalErrors.EXIT_CODE)))
             .toList();
   }
 

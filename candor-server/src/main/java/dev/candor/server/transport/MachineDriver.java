@@ -5,6 +5,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.IgnoredMessage;
 import dev.candor.core.wire.Message;
+import dev.candor.server.log.FatalErrors;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.concurrent.Future;
@@ -71,6 +72,8 @@ final class MachineDriver {
       machine.onMessage(sender, message, clock.readNanos());
     } catch (RuntimeException e) {
       LOGGER.error("Failed to handle {} from {}", message.getClass().getName(), sender, e);
+    } catch (Error e) {
+      throw FatalErrors.reportError(e);
     } finally {
       lock.unlock();
     }
@@ -83,6 +86,8 @@ final class MachineDriver {
       task.run();
     } catch (RuntimeException e) {
       LOGGER.error("A task failed on the mesh thread", e);
+    } catch (Error e) {
+      throw FatalErrors.reportError(e);
     } finally {
       lock.unlock();
     }
@@ -112,6 +117,14 @@ final class MachineDriver {
   }
 
   private void endBatch() {
+    try {
+      pollAndFlush();
+    } catch (Error e) {
+      throw FatalErrors.reportError(e);
+    }
+  }
+
+  private void pollAndFlush() {
     long deadlineNanos = timerDeadlineNanos;
     if (isPollDue && machine != null) {
       isPollDue = false;
