@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,33 @@ class SmallHeapIT {
         awaitServing(cluster, origin);
       }
       assertThat(cluster.put("/other", LARGE_BODY).statusCode()).isEqualTo(204);
+    }
+  }
+
+  @Test
+  void edgesOfOneProcessDivideItsHeap(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            directory,
+            "--regions=1",
+            "--edges-per-region=4",
+            "--edges-per-process=4",
+            "--shards=1",
+            "--edge-heap=256MiB")) {
+      Node edge = cluster.getEdges().getFirst();
+      assertThat(cluster.put("/large", LARGE_BODY).statusCode()).isEqualTo(204);
+      awaitServing(cluster, edge);
+      StringBuilder target = new StringBuilder("/_candor/snapshot?key=/large");
+      // With their padding, these take 16 MiB: under 1/8 of the heap, and over an edge's part.
+      for (int index = 1; index < 8; index++) {
+        assertThat(cluster.put("/large" + index, LARGE_BODY).statusCode()).isEqualTo(204);
+        target.append("&key=/large").append(index);
+      }
+
+      await()
+          .during(Duration.ofSeconds(2))
+          .until(() -> cluster.get(edge, target.toString()).body().contains("overloaded"));
+      awaitServing(cluster, edge);
     }
   }
 

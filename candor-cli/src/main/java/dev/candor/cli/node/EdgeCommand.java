@@ -1,5 +1,7 @@
 package dev.candor.cli.node;
 
+import dev.candor.core.cache.HeapShare;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.node.Role;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.ConfigLoader;
@@ -15,7 +17,6 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,19 +47,12 @@ public final class EdgeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ConfigException.requireRange(count, 1, MAX_COUNT, "--count");
     ConfigLoader loader = options.createLoader(Role.EDGE);
-    long heapBytesPerEdge = Runtime.getRuntime().maxMemory() / count;
+
     if (!loader.isSet("edge.cache_size")) {
-      loader.set("edge.cache_size", Long.toString(heapBytesPerEdge / 3), "the default");
+      long cacheBytes = HeapSize.getProcessHeap(count).getShareBytes(HeapShare.CACHED_ENTRIES);
+      loader.set("edge.cache_size", Long.toString(cacheBytes), "the default");
     }
     NodeConfig first = options.loadConfig(loader);
-    // An edge limits its entries to a third of the heap, but does not know of the others.
-    if (count > 1 && first.edge().cacheSize().bytes() > heapBytesPerEdge / 2) {
-      LoggerFactory.getLogger(EdgeCommand.class)
-          .warn(
-              "edge.cache_size {} exceeds half of the heap of {} MiB per edge, so a full cache can end the process; raise -Xmx in CANDOR_JAVA_OPTS",
-              first.edge().cacheSize(),
-              heapBytesPerEdge >> 20);
-    }
     List<NodeConfig> configs = new ArrayList<>(List.of(first));
     Map<String, InetSocketAddress> firstAddresses =
         Map.of(

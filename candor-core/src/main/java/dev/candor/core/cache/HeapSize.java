@@ -1,11 +1,29 @@
 package dev.candor.core.cache;
 
-/** The heap of an edge, of which each queue of values may hold a fraction. */
-public record HeapSize(long bytes) {
+/** The heap of a process, which its {@code nodeCount} nodes divide equally. */
+public record HeapSize(long bytes, int nodeCount) {
   /** The size that docs/sizing.md recommends. */
   public static final HeapSize DEFAULT = new HeapSize(2L << 30);
 
   private static final int LARGE_PAGE_BYTES = 2 << 20;
+
+  /** Holds a value of the largest size with its padding, however many nodes a process has. */
+  private static final long MIN_DIVIDED_SHARE_BYTES = 4 << 20;
+
+  public HeapSize(long bytes) {
+    this(bytes, 1);
+  }
+
+  /** Returns this JVM's maximum heap. */
+  public static HeapSize getProcessHeap(int nodeCount) {
+    return new HeapSize(Runtime.getRuntime().maxMemory(), nodeCount);
+  }
+
+  /** Returns one node's limit for {@code share}. */
+  public long getShareBytes(HeapShare share) {
+    long processBytes = bytes / share.divisor;
+    return Math.max(processBytes / nodeCount, Math.min(processBytes, MIN_DIVIDED_SHARE_BYTES));
+  }
 
   /**
    * Returns the heap that an array of {@code length} bytes takes. ZGC may give a long one large

@@ -1,6 +1,7 @@
 package dev.candor.core.region;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.RegionMessage;
@@ -39,7 +40,8 @@ final class AnswerOutbox {
     if (answer.lane() == Lane.DATAGRAM
         || (queue.isEmpty() && network.isWritable(address, Lane.FILL))) {
       network.send(address, answer);
-    } else if (queuedBytes >= Math.min(MAX_QUEUED_BYTES, heap.bytes() / 8)) {
+    } else if (queuedBytes
+        >= Math.min(MAX_QUEUED_BYTES, heap.getShareBytes(HeapShare.QUEUED_ANSWERS))) {
       network.send(address, new RegionMessage.Refusal(answer.shard(), fill.key()));
     } else if (queue.putIfAbsent(
             new Subject(address, fill.key(), fill.getVersion()),

@@ -1,5 +1,6 @@
 package dev.candor.server.admin;
 
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Topology;
@@ -34,7 +35,8 @@ public record NodeContext(
     EventLoop controlLoop,
     EventLoopGroup httpLoops,
     @Nullable LinkShaper shaper,
-    Supplier<@Nullable String> reloadProblem) {
+    Supplier<@Nullable String> reloadProblem,
+    HeapSize heap) {
   /** Returns the topology that follows the shards' announcements. */
   public Topology topology() {
     return transport.getTopology();

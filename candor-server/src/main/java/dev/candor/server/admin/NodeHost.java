@@ -1,5 +1,6 @@
 package dev.candor.server.admin;
 
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the nodes of one process, which share threads and credentials and nothing else. */
+/** Runs the nodes of one process, which share threads and credentials, and divide its heap. */
 public final class NodeHost implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeHost.class);
   private static final int RESOLUTION_TIMEOUT_SECONDS = 60;
@@ -54,17 +55,19 @@ public final class NodeHost implements AutoCloseable {
   private final EventLoopGroup httpLoops;
   private final @Nullable JsonLinesFile accessLogFile;
   private final NodeConfig firstConfig;
+  private final HeapSize heap;
   private final SettingsReloader reloader;
 
   /** {@link #firstConfig} with what the last reload has applied. */
   private volatile NodeConfig currentConfig;
 
-  private NodeHost(NodeConfig first, ResourceStack resources) throws IOException {
+  private NodeHost(NodeConfig first, HeapSize heap, ResourceStack resources) throws IOException {
+    this.heap = heap;
     this.resources = resources;
     firstConfig = first;
     currentConfig = first;
     waitUntilResolved(first);
-    security = resources.push(new NodeSecurity(first));
+    security = resources.push(new NodeSecurity(first, heap));
     Path accessLog = first.http().accessLog();
     accessLogFile = accessLog == null ? null : resources.push(AccessLog.openFile(accessLog));
     int threadCount =
@@ -95,7 +98,8 @@ public final class NodeHost implements AutoCloseable {
       throws IOException {
     ResourceStack resources = new ResourceStack();
     try {
-      NodeHost host = new NodeHost(configs.getFirst(), resources);
+      NodeHost host =
+          new NodeHost(configs.getFirst(), HeapSize.getProcessHeap(configs.size()), resources);
       host.createNodes(configs, factory, shapers);
       return host;
     } catch (IOException | RuntimeException e) {
@@ -273,7 +277,8 @@ public final class NodeHost implements AutoCloseable {
                 controlLoop,
                 httpLoops,
                 shaper,
-                this::findReloadProblem);
+                this::findReloadProblem,
+                heap);
           };
       HostedNode node = resources.push(new HostedNode(contexts, factory, security, accessLogFile));
       nodesByName.put(config.toPeer(0).name(), node);

@@ -1,5 +1,6 @@
 package dev.candor.server.admin;
 
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.node.Role;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.config.ConfigException;
@@ -34,6 +35,10 @@ public final class NodeSecurity implements AutoCloseable {
    * @throws ConfigException if the node would be unprotected or unreachable
    */
   public NodeSecurity(NodeConfig config) throws IOException {
+    this(config, HeapSize.getProcessHeap(1));
+  }
+
+  NodeSecurity(NodeConfig config, HeapSize heap) throws IOException {
     validateExposure(config);
     SecurityConfig security = config.security();
     try {
@@ -50,7 +55,7 @@ public final class NodeSecurity implements AutoCloseable {
         expiries.put("http.certificate_file", clientCertificate::getExpiry);
       }
       adminOptions = addTls(HttpOptions.createDefault(), credentials);
-      HttpOptions plainOptions = HttpOptions.create(config.http());
+      HttpOptions plainOptions = HttpOptions.create(config.http(), heap);
       if (config.role() == Role.ORIGIN
           && credentials != null
           && (clientCertificate != null || !config.http().tls())) {

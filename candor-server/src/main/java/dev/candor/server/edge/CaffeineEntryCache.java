@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.server.http.CompressedValues;
 import java.lang.foreign.Arena;
@@ -37,13 +38,12 @@ public final class CaffeineEntryCache implements EntryCache {
   private static final double SWEEP_OCCUPANCY = 0.95;
   private static final int MAX_SWEPT_ENTRIES_PER_PUT = 8;
 
-  private static final HeapSize HEAP = new HeapSize(Runtime.getRuntime().maxMemory());
-
   private final Queue<Entry> evicted = new ConcurrentLinkedQueue<>();
   private final Segment[] segments;
 
   private final long capacityBytes;
   private final long maxHeapBytes;
+  private final HeapSize heap;
   private final CompressedValues compressedValues;
   private long entryLimitBytes;
   private long pageBytes;
@@ -53,11 +53,16 @@ public final class CaffeineEntryCache implements EntryCache {
 
   /** Creates a cache whose entries may take the whole capacity. */
   public CaffeineEntryCache(long capacityBytes) {
-    this(capacityBytes, capacityBytes);
+    this(capacityBytes, capacityBytes, HeapSize.getProcessHeap(1));
   }
 
-  /** Creates a cache whose entries take at most {@code maxHeapBytes} of {@code capacityBytes}. */
-  public CaffeineEntryCache(long capacityBytes, long maxHeapBytes) {
+  /** Creates a cache whose entries take at most their share of {@code heap}. */
+  public CaffeineEntryCache(long capacityBytes, HeapSize heap) {
+    this(capacityBytes, heap.getShareBytes(HeapShare.CACHED_ENTRIES), heap);
+  }
+
+  private CaffeineEntryCache(long capacityBytes, long maxHeapBytes, HeapSize heap) {
+    this.heap = heap;
     this.capacityBytes = capacityBytes;
     this.maxHeapBytes = Math.min(capacityBytes, maxHeapBytes);
     entryLimitBytes = this.maxHeapBytes;
@@ -138,7 +143,7 @@ public final class CaffeineEntryCache implements EntryCache {
 
   @Override
   public HeapSize getHeapSize() {
-    return HEAP;
+    return heap;
   }
 
   @Override
@@ -187,7 +192,7 @@ public final class CaffeineEntryCache implements EntryCache {
           Caffeine.newBuilder()
               .executor(Runnable::run)
               .maximumWeight(capacityBytes)
-              .<String, Entry>weigher((key, entry) -> HEAP.getWeight(entry))
+              .<String, Entry>weigher((key, entry) -> heap.getWeight(entry))
               .evictionListener((key, entry, cause) -> evicted.add(Objects.requireNonNull(entry)))
               .build();
       eviction = cache.policy().eviction().orElseThrow();
@@ -211,7 +216,7 @@ public final class CaffeineEntryCache implements EntryCache {
         }
         Entry entry = sweepCursor.next();
         if (entry.isInvalidated() && cache.asMap().remove(entry.getKey(), entry)) {
-          excessBytes -= HEAP.getWeight(entry);
+          excessBytes -= heap.getWeight(entry);
           evicted.add(entry);
         }
       }

@@ -1,5 +1,6 @@
 package dev.candor.server.edge;
 
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.edge.EdgeNode;
@@ -72,9 +73,7 @@ public final class EdgeServer implements ManagedNode {
     NodeConfig config = context.config();
     Topology topology = context.topology();
     transport = context.transport();
-    cache =
-        new CaffeineEntryCache(
-            config.edge().cacheSize().bytes(), Runtime.getRuntime().maxMemory() / 3);
+    cache = new CaffeineEntryCache(config.edge().cacheSize().bytes(), context.heap());
     node =
         new EdgeNode(
             context.self(),
@@ -85,13 +84,14 @@ public final class EdgeServer implements ManagedNode {
             new EdgeSettings(
                 config.mesh().toBroadcastSettings(),
                 Math.min(
-                    EdgeSettings.LARGEST_SNAPSHOT_BYTES, Runtime.getRuntime().maxMemory() / 8)),
+                    EdgeSettings.LARGEST_SNAPSHOT_BYTES,
+                    context.heap().getShareBytes(HeapShare.WAITING_SNAPSHOTS))),
             context.clock().readNanos());
     transport.deriveSessions(node.getMembership());
     tickRecorder = new TickRecorder(topology.shardCount(), System::nanoTime);
     node.getCausalState().setTickListener(tickRecorder);
     edgeStream = node.detachStream();
-    transport.splitThreads(edgeStream, context.controlLoop());
+    transport.splitThreads(edgeStream, context.controlLoop(), context.heap());
     MeshReader reader =
         MeshReader.create(node, topology, context.clock(), transport, context.httpLoops());
     keyHandler =
@@ -110,7 +110,12 @@ public final class EdgeServer implements ManagedNode {
             topology,
             context.clock());
     contentHandler = new ReplaceableHandler(keyHandler);
-    watchHandler = new WatchHandler(watchSource, context.access(), contentHandler);
+    watchHandler =
+        new WatchHandler(
+            watchSource,
+            context.access(),
+            context.heap().getShareBytes(HeapShare.WATCHES),
+            contentHandler);
     handler = new ReplaceableHandler(watchHandler);
     prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());

@@ -12,7 +12,7 @@ final class ByteBudget {
   /** A collector may give an array of this size whole regions, which can double its cost. */
   private static final int HUMONGOUS_BYTES = 500 << 10;
 
-  private static final HeapSize HEAP = new HeapSize(Runtime.getRuntime().maxMemory());
+  private static final HeapSize HEAP = HeapSize.getProcessHeap(1);
 
   private final long maxBytes;
   private final AtomicLong reservedBytes = new AtomicLong();

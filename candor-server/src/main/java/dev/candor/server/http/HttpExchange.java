@@ -31,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ public final class HttpExchange {
   private @Nullable BodyListener bodyListener;
   private @Nullable Runnable abortListener;
   private @Nullable Runnable disconnectListener;
+  private @Nullable Runnable releaseListener;
   private boolean isDisconnected;
   private boolean bodyPaused;
   private long waitNanos;
@@ -312,6 +314,24 @@ public final class HttpExchange {
     writer.setHeadListener(listener);
   }
 
+  /**
+   * Takes the request out of the port's limit of buffered bytes, before a response that may never
+   * end. The caller must have dropped the body.
+   *
+   * @param reserve gets the size of a large head, which stays in memory, or 0; it may throw
+   * @param release gets the same size once the exchange ends
+   */
+  public void transferRequestBytes(IntConsumer reserve, IntConsumer release) {
+    int byteCount = bufferBytes;
+    reserve.accept(byteCount);
+    releaseListener = () -> release.accept(byteCount);
+    connection.getServer().getBufferBudget().release(byteCount);
+    bufferBytes = 0;
+    if (bodyListener instanceof BodyCollector collector) {
+      collector.release();
+    }
+  }
+
   /** Keeps the kernel from queueing megabytes of an event stream for a slow client. */
   public void limitUnsentBytes() {
     Channel channel = connection.getChannel();
@@ -467,6 +487,10 @@ public final class HttpExchange {
     }
     if (bodyListener instanceof BodyCollector collector) {
       collector.release();
+    }
+    if (releaseListener != null) {
+      releaseListener.run();
+      releaseListener = null;
     }
     if (aborted && abortListener != null) {
       execute(abortListener);

@@ -1,6 +1,8 @@
 package dev.candor.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.candor.core.cache.HeapShare;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.HttpConfig;
 import io.netty.buffer.ByteBufAllocator;
@@ -51,18 +53,26 @@ public record HttpOptions(
     return create(ConfigLoader.parse("{}").http());
   }
 
-  /** Returns cleartext options that fit the maximum heap, which also bounds direct memory. */
+  /** Returns cleartext options for the only node of a process. */
   public static HttpOptions create(HttpConfig config) {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    return create(config, HeapSize.getProcessHeap(1));
+  }
+
+  /** Returns cleartext options that fit {@code heap}, whose size also bounds direct memory. */
+  public static HttpOptions create(HttpConfig config, HeapSize heap) {
     int maxConnections =
         config.maxConnections() > 0
             ? config.maxConnections()
             : computeConnectionLimit(
-                heapBytes,
+                heap.bytes(),
                 ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                     .getMaxFileDescriptorCount());
     return new HttpOptions(
-        maxConnections, heapBytes / 8, config.clientTimeout(), config.idleTimeout(), null);
+        maxConnections,
+        heap.getShareBytes(HeapShare.HTTP_BUFFERS),
+        config.clientTimeout(),
+        config.idleTimeout(),
+        null);
   }
 
   /** Leaves file descriptors for the store, the mesh and the admin port. */

@@ -1,6 +1,7 @@
 package dev.candor.server.page;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.page.CachedPage;
@@ -67,13 +68,15 @@ public final class PageHandler implements HttpHandler {
   /** Must run before the mesh thread starts, or on it. */
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
     NodeConfig config = context.config();
-    var heap = new HeapSize(Runtime.getRuntime().maxMemory());
-    int maxBufferedBytes = (int) Math.min(Integer.MAX_VALUE / 2, heap.bytes() / 16);
-    long capacityBytes = Math.min(config.pages().cacheSize().bytes(), heap.bytes() / 3);
+    HeapSize heap = context.heap();
+    int maxBufferedBytes =
+        (int) Math.min(Integer.MAX_VALUE / 2, heap.getShareBytes(HeapShare.RENDERED_PAGES));
+    long capacityBytes =
+        Math.min(config.pages().cacheSize().bytes(), heap.getShareBytes(HeapShare.CACHED_PAGES));
     if (capacityBytes < config.pages().cacheSize().bytes()) {
       LoggerFactory.getLogger(PageHandler.class)
           .warn(
-              "pages.cache_size {} is limited to {} MiB, a third of the heap; raise -Xmx in CANDOR_JAVA_OPTS",
+              "pages.cache_size {} is limited to {} MiB, a third of the heap for each edge; raise -Xmx in CANDOR_JAVA_OPTS",
               config.pages().cacheSize(),
               capacityBytes >> 20);
     }
@@ -92,7 +95,9 @@ public final class PageHandler implements HttpHandler {
             new PageMetrics(context.metrics(), cache),
             Math.min(capacityBytes / 4, maxBufferedBytes / 2),
             new Semaphore(maxBufferedBytes),
-            new Semaphore(2 * maxBufferedBytes));
+            new Semaphore(
+                (int)
+                    Math.min(Integer.MAX_VALUE, heap.getShareBytes(HeapShare.WAITING_PAGE_READS))));
     this.keyHandler = keyHandler;
     access = context.access();
     shardCount = config.shards().size();

@@ -2,6 +2,7 @@ package dev.candor.server.transport;
 
 import dev.candor.core.MessageCodec;
 import dev.candor.core.broadcast.BroadcastMessage;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.loop.LoopMessage;
@@ -16,6 +17,7 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.WireWriter;
+import dev.candor.server.log.FatalErrors;
 import dev.candor.server.security.Credentials;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -78,8 +80,8 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
    * Leaves only the connections and {@code stream} on the event loop. {@code controlLoop} becomes
    * the mesh thread, which runs the state machine and all tasks. Must precede {@link #start}.
    */
-  public void splitThreads(EdgeStream stream, EventLoop controlLoop) {
-    worker = new WorkerThread(controlLoop, stream, this, mesh, clock);
+  public void splitThreads(EdgeStream stream, EventLoop controlLoop, HeapSize heap) {
+    worker = new WorkerThread(controlLoop, stream, this, mesh, clock, heap);
   }
 
   /**
@@ -271,7 +273,15 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
 
   /** Runs {@code task} like {@link #execute}, passing it the current time. Thread-safe. */
   public <T> CompletableFuture<T> submit(LongFunction<T> task) {
-    return CompletableFuture.supplyAsync(() -> task.apply(clock.readNanos()), this);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return task.apply(clock.readNanos());
+          } catch (Error e) {
+            throw FatalErrors.reportError(e);
+          }
+        },
+        this);
   }
 
   /** A thread of this node. {@code batchCounter} rises while it makes progress. */

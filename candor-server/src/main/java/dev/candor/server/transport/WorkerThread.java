@@ -1,5 +1,6 @@
 package dev.candor.server.transport;
 
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
@@ -10,6 +11,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
+import dev.candor.server.log.FatalErrors;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -32,18 +34,14 @@ final class WorkerThread {
   /** Beyond this, messages are dropped, as by a full socket or a broken connection. */
   private static final int MAX_QUEUED_COUNT = 65_536;
 
-  private static final HeapSize HEAP = new HeapSize(Runtime.getRuntime().maxMemory());
-
-  /** Likewise for messages with values. It is as much as all waiting snapshots may hold. */
-  private static final long MAX_QUEUED_BYTES = HEAP.bytes() / 8;
-
   /**
    * The messages for one TCP lane that may wait for the socket thread while it counts as writable.
    */
   private static final int MAX_UNSENT_COUNT = 64;
 
   /** Likewise their bytes. With one more message, they fit a connection's send buffer. */
-  private static final long MAX_UNSENT_BYTES = Math.min(8 << 20, HEAP.bytes() / 64);
+  private static final long MAX_UNSENT_BYTES =
+      Math.min(8 << 20, HeapSize.getProcessHeap(1).bytes() / 64);
 
   private static final long REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -81,6 +79,7 @@ final class WorkerThread {
   private final Network sockets;
   private final Executor socketThread;
   private final LeaseClock clock;
+  private final HeapSize heap;
   private final MeshMetrics metrics;
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -95,7 +94,13 @@ final class WorkerThread {
   private List<Received> received = new ArrayList<>();
 
   WorkerThread(
-      EventLoop loop, EdgeStream stream, Network sockets, MeshContext mesh, LeaseClock clock) {
+      EventLoop loop,
+      EdgeStream stream,
+      Network sockets,
+      MeshContext mesh,
+      LeaseClock clock,
+      HeapSize heap) {
+    this.heap = heap;
     this.stream = stream;
     this.sockets = sockets;
     this.socketThread = mesh.loop();
@@ -230,11 +235,12 @@ final class WorkerThread {
       return queuedCount.get() < MAX_QUEUED_COUNT / 4;
     }
     return queuedCount.get() < MAX_QUEUED_COUNT
-        && (queuedBytes.get() < MAX_QUEUED_BYTES || message.estimatePayloadBytes() == 0);
+        && (queuedBytes.get() < heap.getShareBytes(HeapShare.RECEIVED_MESSAGES)
+            || message.estimatePayloadBytes() == 0);
   }
 
-  private static int getHeapBytes(Message message) {
-    return HEAP.getPaddedBytes(message.estimatePayloadBytes());
+  private int getHeapBytes(Message message) {
+    return heap.getPaddedBytes(message.estimatePayloadBytes());
   }
 
   private void deliverBatch(List<Received> batch) {
@@ -257,6 +263,14 @@ final class WorkerThread {
     driver.requestFlush();
   }
 
+  private static void runSocketTasks(List<Runnable> tasks) {
+    try {
+      tasks.forEach(Runnable::run);
+    } catch (Error e) {
+      throw FatalErrors.reportError(e);
+    }
+  }
+
   private void flush() {
     datagrams.flush();
     if (socketTasks.isEmpty()) {
@@ -264,7 +278,7 @@ final class WorkerThread {
     }
     List<Runnable> tasks = socketTasks;
     socketTasks = new ArrayList<>();
-    socketThread.execute(() -> tasks.forEach(Runnable::run));
+    socketThread.execute(() -> runSocketTasks(tasks));
     long nowNanos = clock.readNanos();
     if (nowNanos >= nextExpiryNanos) {
       nextExpiryNanos = nowNanos + EXPIRY_NANOS / 8;

@@ -2,6 +2,7 @@ package dev.candor.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
 import dev.candor.core.origin.KeyOwnership;
@@ -104,6 +105,7 @@ class FormerOwnerCheckTest {
         loops.next(),
         loops,
         null,
-        () -> null);
+        () -> null,
+        HeapSize.DEFAULT);
   }
 }

@@ -2,6 +2,7 @@ package dev.candor.server.transport;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.edge.EdgeStream;
@@ -62,7 +63,7 @@ final class TestNode implements StateMachine {
     transport.registerMetrics(registry);
     key = transport.deriveSessions(members::get, _ -> {});
     if (controlLoop != null) {
-      transport.splitThreads(createIdleStream(settings), controlLoop);
+      transport.splitThreads(createIdleStream(settings), controlLoop, HeapSize.getProcessHeap(1));
     }
     beforeStart.accept(transport);
     transport.start(this);

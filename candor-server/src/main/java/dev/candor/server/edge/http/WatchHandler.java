@@ -34,11 +34,15 @@ public final class WatchHandler implements HttpHandler {
 
   private final WatchSource source;
   private final AccessControl access;
+  private final WatchBudget budget;
   private final HttpHandler next;
   private final Map<EventLoop, WatchLoop> loops = new ConcurrentHashMap<>();
 
-  /** Creates a handler that passes every other path to {@code next}. */
-  public WatchHandler(WatchSource source, AccessControl access, HttpHandler next) {
+  /**
+   * Creates a handler whose watches hold up to {@code maxBytes}. Other paths go to {@code next}.
+   */
+  public WatchHandler(WatchSource source, AccessControl access, long maxBytes, HttpHandler next) {
+    budget = new WatchBudget(maxBytes);
     this.source = source;
     this.access = access;
     this.next = next;
@@ -90,12 +94,16 @@ public final class WatchHandler implements HttpHandler {
 
   private void startWatch(HttpExchange exchange, List<String> keys) {
     HttpHeaders headers = exchange.getHeaders();
-    Runnable tokenCheck = access.authorizeWatch(keys, headers);
+
     headers.getAll(Watcher.LAST_EVENT_ID).stream()
         .filter(id -> !id.isEmpty())
         .forEach(id -> headers.add(CandorHeaders.AFTER, id));
-    var request =
-        new ReadRequest(keys, Requests.parseAfter(headers, source.topology().shardCount()));
+    WatchLoop watches =
+        loops.computeIfAbsent(exchange.getEventLoop(), loop -> new WatchLoop(source, budget, loop));
+    ReadRequest request =
+        watches.internRequest(
+            new ReadRequest(keys, Requests.parseAfter(headers, source.topology().shardCount())));
+    Runnable tokenCheck = access.authorizeWatch(request.keys(), headers);
     if (!exchange.getMethod().equals(HttpMethod.HEAD)
         && !exchange.getParameters().containsKey(CHECKS_AGE)) {
       throw Problem.createBadRequest(
@@ -111,13 +119,17 @@ public final class WatchHandler implements HttpHandler {
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform")
         // nginx would otherwise buffer the events.
         .set("x-accel-buffering", "no");
-    exchange.startResponse(head);
     if (exchange.getMethod().equals(HttpMethod.HEAD)) {
+      exchange.startResponse(head);
       exchange.endResponse();
       return;
     }
-    loops
-        .computeIfAbsent(exchange.getEventLoop(), loop -> new WatchLoop(source, loop))
-        .addWatcher(request, new Watcher(exchange, tokenCheck, source.clock()));
+    exchange.transferRequestBytes(budget::reserveBytes, budget::releaseBytes);
+    watches.addWatcher(
+        request,
+        () -> {
+          exchange.startResponse(head);
+          return new Watcher(exchange, tokenCheck, source.clock());
+        });
   }
 }

@@ -11,8 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,10 +68,27 @@ final class WatchLoop {
     }
   }
 
+  /** The memory of one group, which counts once for all of its watchers. */
+  private static final class Reservation {
+    private final ReadRequest request;
+
+    /** The joining watchers, plus one while the group exists. */
+    private int referenceCount;
+
+    private Reservation(ReadRequest request) {
+      this.request = request;
+    }
+  }
+
   private final WatchSource source;
+  private final WatchBudget budget;
   private final EventLoop loop;
   private final Map<ReadRequest, WatchGroup> groups = new HashMap<>();
   private final List<WatchGroup> polledGroups = new ArrayList<>();
+
+  /** Holds each request that has a group or joining watchers. */
+  private final Map<ReadRequest, Reservation> reservations = new HashMap<>();
+
   private final ReadQueue readQueue = new ReadQueue();
   private final ReadQueue largeReadQueue = new ReadQueue();
 
@@ -78,12 +97,30 @@ final class WatchLoop {
 
   private final ReadQueue largeFutureReadQueue = new ReadQueue();
 
-  WatchLoop(WatchSource source, EventLoop loop) {
+  WatchLoop(WatchSource source, WatchBudget budget, EventLoop loop) {
+    this.budget = budget;
     this.source = source;
     this.loop = loop;
   }
 
-  void addWatcher(ReadRequest request, Watcher watcher) {
+  /** Returns the instance of {@code request} whose keys are in memory already, if there is one. */
+  ReadRequest internRequest(ReadRequest request) {
+    Reservation reservation = reservations.get(request);
+    return reservation == null ? request : reservation.request;
+  }
+
+  /**
+   * Throws a 503 before it calls {@code watcherFactory}, if a new group would exceed the budget.
+   */
+  void addWatcher(ReadRequest request, Supplier<Watcher> watcherFactory) {
+    retainRequest(request);
+    Watcher watcher;
+    try {
+      watcher = watcherFactory.get();
+    } catch (RuntimeException e) {
+      releaseRequest(request);
+      throw e;
+    }
     // Ending a watch starts its connection's next request, so this can run inside a poll.
     loop.execute(() -> joinGroup(request, watcher));
   }
@@ -93,9 +130,28 @@ final class WatchLoop {
       schedulePoll();
     }
     groups.computeIfAbsent(request, this::createGroup).addWatcher(watcher);
+    releaseRequest(request);
+  }
+
+  private void retainRequest(ReadRequest request) {
+    Reservation reservation = reservations.get(request);
+    if (reservation == null) {
+      budget.reserveBytes(WatchBudget.estimateGroupBytes(request));
+      reservation = new Reservation(request);
+      reservations.put(request, reservation);
+    }
+    reservation.referenceCount++;
+  }
+
+  private void releaseRequest(ReadRequest request) {
+    if (--Objects.requireNonNull(reservations.get(request)).referenceCount == 0) {
+      reservations.remove(request);
+      budget.releaseBytes(WatchBudget.estimateGroupBytes(request));
+    }
   }
 
   private WatchGroup createGroup(ReadRequest request) {
+    retainRequest(request);
     polledGroups.add(new WatchGroup(source, request));
     return polledGroups.getLast();
   }
@@ -132,6 +188,7 @@ final class WatchLoop {
       }
       if (group.isUnused()) {
         groups.remove(group.getRequest());
+        releaseRequest(group.getRequest());
         Collections.swap(polledGroups, index, polledGroups.size() - 1);
         polledGroups.removeLast();
       }

@@ -78,7 +78,8 @@ class WatchLoopTest implements EdgeReader {
           ConfigLoader.parse("{}").toTopology(),
           new LeaseClock(
               () -> nowMillis.get() * 1_000_000, () -> nowMillis.get() + wallStepMillis.get()));
-  private HttpServer server = startServer(new WatchHandler(source, AccessControl.OPEN, _ -> {}));
+  private HttpServer server =
+      startServer(new WatchHandler(source, AccessControl.OPEN, Long.MAX_VALUE, _ -> {}));
 
   @AfterEach
   void stopClient() {
@@ -115,8 +116,11 @@ class WatchLoopTest implements EdgeReader {
     ReadResult result =
         request.after().contains(LOST_VERSION)
             ? new ReadResult.Refused(ReadResult.Cause.LOST_VERSION, 0)
-            : new ReadResult.Served(
-                List.of(new Value(new Version(0, tick.get(), 0), "", body)), ReadResult.Source.HIT);
+            : request.keys().contains("/p/1999")
+                ? new ReadResult.Refused(ReadResult.Cause.TIMEOUT, 0)
+                : new ReadResult.Served(
+                    List.of(new Value(new Version(0, tick.get(), 0), "", body)),
+                    ReadResult.Source.HIT);
     executor.execute(
         () -> {
           callback.accept(result);
@@ -216,7 +220,9 @@ class WatchLoopTest implements EdgeReader {
     server =
         startServer(
             exchange -> {
-              loop.compareAndSet(null, new WatchLoop(source, exchange.getEventLoop()));
+              loop.compareAndSet(
+                  null,
+                  new WatchLoop(source, new WatchBudget(Long.MAX_VALUE), exchange.getEventLoop()));
               exchange.startResponse(Responses.create(HttpResponseStatus.OK));
               Runnable tokenCheck =
                   () -> {
@@ -227,7 +233,7 @@ class WatchLoopTest implements EdgeReader {
               loop.get()
                   .addWatcher(
                       new ReadRequest(List.of("/a"), List.of()),
-                      new Watcher(exchange, tokenCheck, source.clock()));
+                      () -> new Watcher(exchange, tokenCheck, source.clock()));
             });
     RawClient client = servers.connectClient(server);
     client.sendText(formatHead("GET /expired").repeat(3));
@@ -286,7 +292,7 @@ class WatchLoopTest implements EdgeReader {
     server =
         servers.startServer(
             new HttpOptions(64, 4L * SHARED_BODY.length, timeout, timeout, null),
-            new WatchHandler(source, AccessControl.OPEN, _ -> {}));
+            new WatchHandler(source, AccessControl.OPEN, Long.MAX_VALUE, _ -> {}));
     // These clients do not read, so their events stay held.
     for (int index = 0; index < 8; index++) {
       RawClient client = servers.connectClient(server);
@@ -298,6 +304,50 @@ class WatchLoopTest implements EdgeReader {
         .isEqualTo(
             "event: snapshot|id: 0:5:0|data: {\"entries\":[{\"key\":\"/shared\",\"version\":\"0:5:0\",\"value\":\"%s\"}]}",
             "é\\\"".repeat(700_000));
+  }
+
+  @Test
+  void distinctKeyListsAreRefusedBeyondTheBudgetUntilAWatchEnds() throws Exception {
+    startClock();
+    server = startServer(new WatchHandler(source, AccessControl.OPEN, 1_500_000, _ -> {}));
+    RawClient first = postLargeWatch("/first");
+    assertThat(first.readHead().status()).isEqualTo(200);
+    assertThat(postLargeWatch("/second").readHead().status()).isEqualTo(200);
+
+    postLargeWatch("/third").readResponse().assertProblem(503, "overloaded");
+    assertThat(postLargeWatch("/second").readHead().status()).isEqualTo(200);
+    assertSnapshotArrives();
+
+    first.close();
+    await().until(() -> postLargeWatch("/third").readHead().status() == 200);
+  }
+
+  @Test
+  void openWatchesLeaveTheBodyBudgetToOtherRequests() throws Exception {
+    Duration timeout = Duration.ofMinutes(1);
+    server =
+        servers.startServer(
+            new HttpOptions(64, 200_000, timeout, timeout, null),
+            new WatchHandler(source, AccessControl.OPEN, Long.MAX_VALUE, _ -> {}));
+    for (int index = 0; index < 12; index++) {
+      assertThat(postLargeWatch("/posted").readHead().status()).isEqualTo(200);
+      RawClient client = servers.connectClient(server);
+      client.sendText(formatHead("GET /_candor/watch?checks_age&" + formatKeys("/long", 2_000)));
+      assertThat(client.readHead().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void longHeadsCountAgainstTheWatchBudgetUntilTheirWatchEnds() throws Exception {
+    startClock();
+    server = startServer(new WatchHandler(source, AccessControl.OPEN, 40_000, _ -> {}));
+    RawClient first = openWatchWithLongHead();
+    assertThat(first.readHead().status()).isEqualTo(200);
+
+    openWatchWithLongHead().readResponse().assertProblem(503, "overloaded");
+
+    first.close();
+    await().until(() -> openWatchWithLongHead().readHead().status() == 200);
   }
 
   @Test
@@ -316,6 +366,27 @@ class WatchLoopTest implements EdgeReader {
           setLeaseStamp(source.clock().readNanos());
         };
     var _ = timer.scheduleWithFixedDelay(advanceClock, 0, 10, TimeUnit.MILLISECONDS);
+  }
+
+  private RawClient openWatchWithLongHead() throws IOException {
+    RawClient client = servers.connectClient(server);
+    client.sendText(
+        formatHead("GET /_candor/watch?checks_age&key=/a", "Cookie: " + "x".repeat(20_000)));
+    return client;
+  }
+
+  private RawClient postLargeWatch(String firstKey) throws IOException {
+    String form = formatKeys(firstKey, 4_096);
+    RawClient client = servers.connectClient(server);
+    client.sendText(
+        formatHead("POST /_candor/watch?checks_age", "Content-Length: " + form.length()) + form);
+    return client;
+  }
+
+  private static String formatKeys(String firstKey, int keyCount) {
+    return IntStream.range(1, keyCount)
+        .mapToObj(index -> "&key=/p/" + index)
+        .collect(Collectors.joining("", "key=" + firstKey, ""));
   }
 
   private void assertSnapshotArrives() throws IOException, InterruptedException {
