@@ -1,0 +1,16 @@
+# Slow readers ended a process with several edges
+
+**Found by** a model that tested streams and overload, and wrote none of the code.
+
+**How it showed.** Slow readers of large snapshots ended 16 edges that shared 640 MiB, within a minute. At one edge they got 503.
+
+**Cause.** Each edge took its limits as fractions of the whole heap.
+
+**Fix.** `HeapShare` lists an edge's fractions, and `NodeHost` divides them by its node count. A part is at least 4 MiB, so that a packed process still serves the largest value. The warning about `edge.cache_size` is gone, since entries now keep to their part.
+
+**Tests.** `SmallHeapIT.edgesOfOneProcessDivideItsHeap` and `HeapSizeTest`.
+
+**Cost.** An edge of a shared process refuses a snapshot that exceeds its part, even while the others are idle.
+
+**Still open.** The fractions add up to more than 1, which `HeapSizeTest.allSharesTogetherFitTheHeap` shows as an expected failure. Lowering them lowers documented limits, and has not been tried.
+The connection limit, the mesh's send buffers and the admin port are not divided. An origin's fractions and the process's JWT cache are not in the table.
