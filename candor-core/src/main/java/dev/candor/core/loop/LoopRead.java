@@ -57,6 +57,9 @@ final class LoopRead {
   /** The shard whose budget holds this read. */
   int budgetShard;
 
+  /** The keys that this read holds in that budget. */
+  int budgetKeyCount;
+
   int fetchCount;
 
   /** The start of the consecutive waits. */

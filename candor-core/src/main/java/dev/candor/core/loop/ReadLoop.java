@@ -74,15 +74,18 @@ public final class ReadLoop implements StateMachine {
     LoopRead.Step step = read.advance(nowNanos);
     if (step == LoopRead.Step.ANSWER) {
       callback.accept(read.createAnswer());
-    } else if (tryAdmit(read)) {
+    } else if (tryAdmit(read, read.inputs.length)) {
       takeStep(read, step, nowNanos);
     }
   }
 
-  /** As {@link #read}, on the control thread, which caches the versions before it answers. */
+  /**
+   * As {@link #read}, on the control thread, which caches the versions before it answers. The
+   * caller limits the keys of these reads, so they take nothing from this loop's budget.
+   */
   public void readOnControl(ReadRequest request, Consumer<ReadResult> callback, long nowNanos) {
     LoopRead read = new LoopRead(loops, request, callback, nowNanos);
-    if (tryAdmit(read)) {
+    if (tryAdmit(read, 0)) {
       delegateRead(read, nowNanos);
     }
   }
@@ -150,13 +153,14 @@ public final class ReadLoop implements StateMachine {
     }
   }
 
-  private boolean tryAdmit(LoopRead read) {
+  private boolean tryAdmit(LoopRead read, int keyCount) {
     int shard = read.inputs[0].shard;
     for (ReadInput input : read.inputs) {
       shard = budget.selectBusier(shard, input.shard);
     }
     read.budgetShard = shard;
-    if (!budget.tryAcquire(shard, read.inputs.length)) {
+    read.budgetKeyCount = keyCount;
+    if (keyCount > 0 && !budget.tryAcquire(shard, keyCount)) {
       read.callback.accept(new ReadResult.Refused(ReadResult.Cause.OVERLOADED, shard));
       return false;
     }
@@ -324,7 +328,7 @@ public final class ReadLoop implements StateMachine {
   private void answerRead(LoopRead read, ReadResult result) {
     if (!read.isAnswered) {
       read.isAnswered = true;
-      budget.release(read.budgetShard, read.inputs.length);
+      budget.release(read.budgetShard, read.budgetKeyCount);
       waitingCount.setOpaque(waitingCount.getPlain() - 1);
       read.releaseValues();
       read.callback.accept(result);

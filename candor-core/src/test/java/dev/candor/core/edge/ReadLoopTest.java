@@ -12,10 +12,13 @@ import dev.candor.client.Version;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.loop.LoopMessage;
 import dev.candor.core.node.Address;
+import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FillStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The read rule, the fetches and the answers of one loop. */
@@ -24,6 +27,21 @@ class ReadLoopTest {
 
   private final EdgeFixture edge = new EdgeFixture(3);
   private final LoopFixture fixture = new LoopFixture(edge);
+
+  @Test
+  void readsOfWatchesLeaveTheBudgetToOtherMisses() {
+    List<String> keys = IntStream.range(0, 4_096).mapToObj(index -> PRICE + index).toList();
+    List<ReadResult> results = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      fixture.loop.readOnControl(new ReadRequest(keys, List.of()), results::add, edge.nowNanos);
+    }
+
+    List<Object> miss = fixture.startRead(PRICE);
+    fixture.receiveAnswer(PRICE, 7, 50, 100);
+
+    assertThat(results).isEmpty();
+    assertThat(miss).containsExactly(50L, MISS);
+  }
 
   @Test
   void missNeedsOneQueryAndNoControlThread() {

@@ -73,6 +73,11 @@ final class WatchGroup {
     return request;
   }
 
+  /** Returns the shard of each key. The caller must not change the array. */
+  int[] getShards() {
+    return shards;
+  }
+
   /** Returns whether a read would wait for a tick of its {@code Candor-After}. */
   boolean isAheadOfEdge() {
     long receivedTick = Long.MAX_VALUE;
