@@ -3,14 +3,15 @@
 **Found by** reading, and shown on real processes by a model that tested [the labels of private rows](opened-route-served-the-former-table.md) and wrote none of them.
 
 **How it showed.** One rollout named another database with a table of the same name, and made its route public. A reloaded edge gave 262 anonymous reads the former private row, until the origin had restarted.
+With the same database name on another system, 207 reads leaked, also at the reloaded origin, unless the former system had been made read-only first.
 
 **Cause.** A `RowSource` identified a table by its name alone.
 
-**Fix.** Its hash also covers the shard and the name of that shard's database. The same rollout now gets `row_withheld` until the new rows are served.
+**Fix.** It also has hashes of the shard, its database's name, and the system that the stream is from. A file lists that table only if it has the same database name, and names no other system. An origin applies a file's routes to its labels by the same rule. Both rollouts now get `row_withheld` until the new rows are served.
+Hosts are not compared, because they change in failovers, and only origins are reloaded then.
 
-**Test.** `BodyPolicyTest.tableOfAnotherDatabaseOpensNoRow`.
+**Tests.** `BodyPolicyTest.tableOfAnotherDatabaseOpensNoRow` and `tableOfAnotherSystemOpensNoRow`, `PrivateTablesTest.reloadWithAnotherSystemOpensOnlyItsRows`.
 
-**Cost.** An edge whose `postgres.shards` has another database name is treated like one without `postgres.tables`: it refuses public collections of that shard's private rows.
+**Cost.** A label has 4 more bytes. An edge whose file has another database name, or an outdated entry in `system_identifiers`, is treated like one without `postgres.tables`: it refuses public collections of that shard's private rows.
 
-**Open.** Another system with the same database name still counts as the same (`tableOfAnotherSystemOpensNoRow`, expected to fail). The documented move refuses the shard before any file changes, so it does not leak.
-Two further fixes were considered and not built. Hosts cannot be in the hash, because they change in failovers, and only origins are reloaded then. `system_identifiers` is optional, and is removed after a move, so the label would need the system that each row was copied from.
+**Not covered.** An edge whose own file omits the `system_identifiers` of a move cannot tell that from a failover, and serves the table that it lists.

@@ -21,7 +21,7 @@ A reload of an origin changes the readers only for the tables that the new file 
 **Cost.** A public table has no label, and its hits pay two prefix comparisons. A private row is about 40 bytes longer in a cache, and a hit looks up its type in a map. The upgrade, and each change of a table's readers, gives its rows new versions once.
 An edge without `postgres.tables` refuses a private table while its routes for it differ from the leader's. An edge of 0.10.0 passes the label on to its clients.
 
-**Not covered.** Values from HTTP writes have no table, so a route opens whatever is stored under its keys. [Another system](opened-route-served-another-database.md) with the same database and table names counts as the same table.
+**Not covered.** Values from HTTP writes have no table, so a route opens whatever is stored under its keys.
 
 ## Independent test
 
@@ -32,4 +32,4 @@ A model that wrote none of the fix ran three replicas and two edges, one of them
 | An upgrade from 0.10.0, edges first, with handovers from 0.10.0 to the new release and back | No lower version, second body, stale row or label at a client. A limited collection with another primary key was refused under each leader of 0.10.0, as the changelog says. |
 | Four rollouts of other routes in random order, each with a stopped or killed leader | The same. Only the edge without tables refused rows, until its routes were the leader's. |
 | A backup of 0.10.0 with these tables and three collections | Restored on three replicas, and served. |
-| Another database with the same table name | [A leak](opened-route-served-another-database.md), now fixed. |
+| Another database or system with the same table name | [A leak](opened-route-served-another-database.md), now fixed. |

@@ -10,9 +10,10 @@ import java.util.Base64;
  * another table.
  *
  * @param tableHash stands for the table's name, its shard, and the name of that shard's database
+ * @param systemHash stands for the {@code system_identifier} of that database
  * @param accessHash stands for the routes that say who may read {@code keys}
  */
-public record RowSource(WildcardPattern keys, int tableHash, int accessHash) {
+public record RowSource(WildcardPattern keys, int tableHash, int systemHash, int accessHash) {
   /** The type of a row, as a shard stores it and clients receive it. */
   public static final String PUBLIC_TYPE = "application/json";
 
@@ -40,12 +41,16 @@ public record RowSource(WildcardPattern keys, int tableHash, int accessHash) {
 
   public static RowSource decode(WireReader reader) {
     return new RowSource(
-        new WildcardPattern(reader.readString()), reader.readInt(), reader.readInt());
+        new WildcardPattern(reader.readString()),
+        reader.readInt(),
+        reader.readInt(),
+        reader.readInt());
   }
 
   public void encode(WireWriter writer) {
     writer.writeString(keys.text());
     writer.writeInt(tableHash);
+    writer.writeInt(systemHash);
     writer.writeInt(accessHash);
   }
 }

@@ -49,7 +49,7 @@ class WithheldKeysTest {
 
   @Test
   void rowsCollectionsAndPushesCarryTheirSourceFromANewVersionOn() {
-    var source = new RowSource(new WildcardPattern(PATTERN), 1, 2);
+    var source = new RowSource(new WildcardPattern(PATTERN), 1, 2, 3);
     Change row = new Change("/prices/a", RowSource.PUBLIC_TYPE, new byte[] {'1'});
     commitChanges(
         row,

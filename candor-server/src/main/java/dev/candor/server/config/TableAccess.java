@@ -13,6 +13,7 @@ public final class TableAccess {
   private final CollectionRules rules;
   private final List<PostgresConfig.Table> tables;
   private final List<String> databaseNames;
+  private final @Nullable PostgresConfig postgres;
   private final boolean allowsAnonymous;
 
   public TableAccess(
@@ -20,6 +21,7 @@ public final class TableAccess {
     rules = new CollectionRules(routes, postgres);
     tables = postgres == null ? List.of() : postgres.tables();
     databaseNames = postgres == null ? List.of() : postgres.listDatabaseNames();
+    this.postgres = postgres;
     this.allowsAnonymous = allowsAnonymous;
   }
 
@@ -33,13 +35,22 @@ public final class TableAccess {
                     && own.columns().equals(table.columns()));
   }
 
+  /** Returns the system that these settings name for {@code shard}, or an empty string. */
+  public String getSystemId(int shard) {
+    return postgres == null ? "" : postgres.getSystemId(shard, "");
+  }
+
   /** Returns null if anyone may read every row of {@code table}. */
-  public @Nullable RowSource findSource(PostgresConfig.Table table, int shard) {
+  public @Nullable RowSource findSource(PostgresConfig.Table table, int shard, String systemId) {
     WildcardPattern keys = formatKeys(table);
     List<Map.Entry<String, String>> readers = rules.listReadersByRoute(keys, allowsAnonymous);
     return hasOnlyReaders(readers, CollectionRules.ANYONE)
         ? null
-        : new RowSource(keys, computeTableHash(table, shard), readers.toString().hashCode());
+        : new RowSource(
+            keys,
+            computeTableHash(table, shard),
+            systemId.hashCode(),
+            readers.toString().hashCode());
   }
 
   /**
@@ -51,7 +62,9 @@ public final class TableAccess {
         .anyMatch(
             table ->
                 IntStream.range(0, databaseNames.size())
-                    .anyMatch(shard -> computeTableHash(table, shard) == source.tableHash()));
+                    .filter(shard -> computeTableHash(table, shard) == source.tableHash())
+                    .mapToObj(this::getSystemId)
+                    .anyMatch(id -> id.isEmpty() || id.hashCode() == source.systemHash()));
   }
 
   /** Returns whether these routes admit no reader of the rows whom their shard's routes refuse. */

@@ -24,10 +24,13 @@ final class CollectionPublisher {
       new LinkedHashMap<>();
   private final CollectionCatalog initialCatalog;
   private final PrivateTables privateTables;
+  private final String systemId;
   private List<RowSource> publishedSources;
   private @Nullable List<CollectionDefinition> published;
 
-  CollectionPublisher(SourceContext context, ShardWriter writer) throws InterruptedException {
+  CollectionPublisher(SourceContext context, ShardWriter writer, String systemId)
+      throws InterruptedException {
+    this.systemId = systemId;
     try (StoreSnapshot stored = writer.openSnapshot()) {
       initialCatalog = CollectionCatalog.load(stored);
       publishedSources = RowSources.loadSources(stored);
@@ -42,7 +45,7 @@ final class CollectionPublisher {
 
   /** Must follow the withholding of each table whose stored rows are from other settings. */
   void publishSources(TransactionBuffer transaction) {
-    List<RowSource> sources = privateTables.listSources();
+    List<RowSource> sources = privateTables.listSources(systemId);
     if (!sources.equals(publishedSources)
         && !Set.copyOf(sources).equals(Set.copyOf(publishedSources))) {
       transaction.addFinalChange(RowSources.createChange(sources));

@@ -84,7 +84,10 @@ final class WalFollower implements AutoCloseable {
     publication = new Publication(connection, context.database());
     tables =
         new FollowedTables(
-            context, publication, misplacedRows, new CollectionPublisher(context, writer));
+            context,
+            publication,
+            misplacedRows,
+            new CollectionPublisher(context, writer, fences.primary().systemId()));
     preparedRows = new PreparedRows(context, tables::findDirectMapper);
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BodyPolicyTest {
   private final NodeConfig config =
@@ -127,18 +126,18 @@ class BodyPolicyTest {
         .isEqualTo(isPermitted);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A row's source does not name its system",
-      withExceptions = AssertionError.class)
-  void tableOfAnotherSystemOpensNoRow() {
-    assertThat(
-            isUserRowPermitted(
-                "public", "shards: ['jdbc:postgresql://b/db'], system_identifiers: {0: 2}"))
-        .isFalse();
+  @ParameterizedTest
+  @CsvSource({"public, 2, false", "public, 1, true", "jwt, 2, true"})
+  void tableOfAnotherSystemOpensNoRow(String access, int systemId, boolean isPermitted) {
+    String settings =
+        "shards: ['jdbc:postgresql://b/db'], system_identifiers: {0: %d}".formatted(systemId);
+    assertThat(isUserRowPermitted(access, settings)).isEqualTo(isPermitted);
   }
 
-  /** The row is from the private table users of a/db, and the edge lists a table of that name. */
+  /**
+   * The row is from the private table users of a/db on system 1, and the edge lists a table of that
+   * name.
+   */
   private static boolean isUserRowPermitted(String access, String postgresSettings) {
     NodeConfig edge =
         ConfigLoader.parse(
@@ -156,7 +155,7 @@ class BodyPolicyTest {
   private static RowSource createUserSource() {
     NodeConfig origin = parseSettings("access: jwt", "{table: users, key: '/users/{id}'}");
     return new TableAccess(origin.routes(), origin.postgres(), false)
-        .findSource(origin.postgres().tables().getFirst(), 0);
+        .findSource(origin.postgres().tables().getFirst(), 0, "1");
   }
 
   private static NodeConfig parseSettings(String access, String table) {

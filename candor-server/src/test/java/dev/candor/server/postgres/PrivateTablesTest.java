@@ -16,32 +16,50 @@ class PrivateTablesTest {
   @Test
   void reloadWithTheSameTableClosesAndOpensIt() {
     var tables = new PrivateTables(parseSettings("public", USERS));
-    assertThat(tables.listSources()).isEmpty();
+    assertThat(tables.listSources("1")).isEmpty();
 
     tables.applySettings(parseSettings("jwt", USERS));
-    assertThat(tables.listSources()).hasSize(1);
+    assertThat(tables.listSources("1")).hasSize(1);
 
     tables.applySettings(parseSettings("public", USERS));
-    assertThat(tables.listSources()).isEmpty();
+    assertThat(tables.listSources("1")).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"table: profiles", "table: users, columns: [id]"})
   void reloadWithAnotherTableDoesNotOpenTheRunningOne(String table) {
     var tables = new PrivateTables(parseSettings("jwt", USERS));
-    List<RowSource> sources = tables.listSources();
+    List<RowSource> sources = tables.listSources("1");
 
     tables.applySettings(parseSettings("public", table));
 
-    assertThat(tables.listSources()).hasSize(1).isEqualTo(sources);
+    assertThat(tables.listSources("1")).hasSize(1).isEqualTo(sources);
+  }
+
+  @Test
+  void reloadWithAnotherSystemOpensOnlyItsRows() {
+    var tables = new PrivateTables(parseSettings("jwt", USERS));
+    List<RowSource> sources = tables.listSources("1");
+
+    tables.applySettings(parseSettings("public", USERS, "0: 2"));
+
+    assertThat(tables.listSources("1")).hasSize(1).isEqualTo(sources);
+    assertThat(tables.listSources("2")).isEmpty();
   }
 
   private static NodeConfig parseSettings(String access, String table) {
+    return parseSettings(access, table, "");
+  }
+
+  private static NodeConfig parseSettings(String access, String table, String systemIds) {
     return ConfigLoader.parse(
         """
         routes: [{path: '/users/{id}', access: %s}]
-        postgres: {shards: ['jdbc:postgresql://a/db'], tables: [{key: '/users/{id}', %s}]}
+        postgres:
+          shards: ['jdbc:postgresql://a/db']
+          tables: [{key: '/users/{id}', %s}]
+          system_identifiers: {%s}
         """
-            .formatted(access, table));
+            .formatted(access, table, systemIds));
   }
 }
