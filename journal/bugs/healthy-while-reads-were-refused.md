@@ -14,4 +14,11 @@ Comparing more settings would have found only these two causes. Origins now also
 
 **Cost.** None for a read. A summary has one more ignorable field, of about 10 bytes without refusals. A relay of 0.10.0 drops it. The verdict stays for up to 5 s after the last refusal.
 
-**Not covered.** The `stale` events of watches, and the failures of an upstream, are not counted.
+**Not covered.** The failures of an upstream are not counted.
+
+## Independent test
+
+A model that wrote none of the fix asked each node of a cluster of 0.10.0 and the new release for its status, under reads and with both commands. All were Healthy. An edge that refused one collection made it Failing.
+
+**Watches.** With a watch of a withheld row as the only client, status stayed Healthy. Counting `stale` events would not do: a watch sends one, however long it is refused, and a fresh one may send nothing. Each heartbeat therefore counts as a read, in the status only.
+A watch that is stale only between two heartbeats, or because its own output is backed up, counts as served. The test is `WatchLoopTest.statusCountsTheHeartbeatsOfFreshAndRefusedWatches`. It costs one addition for each group of watches and heartbeat.

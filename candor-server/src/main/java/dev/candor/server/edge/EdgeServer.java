@@ -108,7 +108,8 @@ public final class EdgeServer implements ManagedNode {
             node.getHitPath(),
             node.getCausalState(),
             topology,
-            context.clock());
+            context.clock(),
+            keyHandler.getMetrics());
     contentHandler = new ReplaceableHandler(keyHandler);
     watchHandler =
         new WatchHandler(

@@ -14,12 +14,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Counts an edge's reads by result. Every series exists from the start. */
 public final class RequestMetrics {
   private final Map<ReadResult.Source, CounterDataPoint> servedBySource;
   private final Map<ReadResult.Cause, CounterDataPoint> refusedByCause;
   private final CounterDataPoint refused;
+
+  /** The heartbeats of watches, which count as reads only in {@link #countReads}. */
+  private final LongAdder freshHeartbeats = new LongAdder();
+
+  private final Map<ReadResult.Cause, Long> staleHeartbeatsByCause = new ConcurrentHashMap<>();
 
   RequestMetrics(PrometheusRegistry registry) {
     Counter requests =
@@ -42,19 +50,30 @@ public final class RequestMetrics {
     Objects.requireNonNull(refusedByCause.get(cause)).inc();
   }
 
+  /** {@code staleCause} is null for watches that the edge keeps fresh. */
+  void recordHeartbeats(int watchCount, ReadResult.@Nullable Cause staleCause) {
+    if (staleCause == null) {
+      freshHeartbeats.add(watchCount);
+    } else {
+      staleHeartbeatsByCause.merge(staleCause, (long) watchCount, Long::sum);
+    }
+  }
+
   /** Omits the refusals that a client's own {@code Candor-After} causes. Thread-safe. */
   public ReadCounts countReads() {
     SortedMap<String, Long> refusedCounts = new TreeMap<>();
     refusedByCause.forEach(
         (cause, counter) -> {
+          long count = counter.getLongValue() + staleHeartbeatsByCause.getOrDefault(cause, 0L);
           if (cause != ReadResult.Cause.UNKNOWN_VERSION
               && cause != ReadResult.Cause.LOST_VERSION
-              && counter.getLongValue() > 0) {
-            refusedCounts.put(cause.name().toLowerCase(Locale.ROOT), counter.getLongValue());
+              && count > 0) {
+            refusedCounts.put(cause.name().toLowerCase(Locale.ROOT), count);
           }
         });
     return new ReadCounts(
-        servedBySource.values().stream().mapToLong(CounterDataPoint::getLongValue).sum(),
+        servedBySource.values().stream().mapToLong(CounterDataPoint::getLongValue).sum()
+            + freshHeartbeats.sum(),
         refusedCounts,
         List.of());
   }

@@ -54,6 +54,9 @@ final class WatchGroup {
   private boolean hasLaggingWatcher;
   private boolean isStale;
 
+  /** Why the last read was refused, or the snapshot expired, while the edge had its leases. */
+  private ReadResult.@Nullable Cause refusalCause;
+
   WatchGroup(WatchSource source, ReadRequest request) {
     this.source = source;
     this.request = request;
@@ -147,6 +150,9 @@ final class WatchGroup {
       announcedStampNanos = stampNanos;
       watchers.removeIf(watcher -> !watcher.sendHeartbeat(versions, stampNanos));
       newWatchers.removeIf(watcher -> !watcher.sendHeartbeat(versions, stampNanos));
+      // A lapsed lease is reported as such, and must not count once it has been renewed.
+      refusalCause = hasLeases ? refusalCause : null;
+      source.metrics().recordHeartbeats(watchers.size() + newWatchers.size(), refusalCause);
       if (isUnused()) {
         heartbeatNanos = Stamps.NONE;
       }
@@ -201,6 +207,7 @@ final class WatchGroup {
       return;
     }
     isStale = false;
+    refusalCause = null;
     // Watchers that took the same event hold the same instance.
     var receiversByBase = new IdentityHashMap<WatchEvent.Base, List<Watcher>>();
     for (Watcher watcher : watchers) {
@@ -240,6 +247,7 @@ final class WatchGroup {
 
   private void reportStale(ReadResult.Cause cause) {
     isStale = true;
+    refusalCause = cause == ReadResult.Cause.SHARD_UNREACHABLE ? null : cause;
     hasLaggingWatcher = true;
     watchers.forEach(watcher -> watcher.sendStale(cause));
     newWatchers.forEach(watcher -> watcher.sendStale(cause));

@@ -7,4 +7,9 @@ import dev.candor.core.read.HitPath;
 
 /** The parts of an edge that watches use. They call only the thread-safe methods. */
 public record WatchSource(
-    EdgeReader reader, HitPath hitPath, CausalState state, Topology topology, LeaseClock clock) {}
+    EdgeReader reader,
+    HitPath hitPath,
+    CausalState state,
+    Topology topology,
+    LeaseClock clock,
+    RequestMetrics metrics) {}

@@ -24,6 +24,7 @@ import dev.candor.server.http.RawClient;
 import dev.candor.server.http.Responses;
 import dev.candor.server.http.TestServers;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.URI;
@@ -77,7 +78,8 @@ class WatchLoopTest implements EdgeReader {
           state,
           ConfigLoader.parse("{}").toTopology(),
           new LeaseClock(
-              () -> nowMillis.get() * 1_000_000, () -> nowMillis.get() + wallStepMillis.get()));
+              () -> nowMillis.get() * 1_000_000, () -> nowMillis.get() + wallStepMillis.get()),
+          new RequestMetrics(new PrometheusRegistry()));
   private HttpServer server =
       startServer(new WatchHandler(source, AccessControl.OPEN, Long.MAX_VALUE, _ -> {}));
 
@@ -104,6 +106,11 @@ class WatchLoopTest implements EdgeReader {
   public void read(ReadRequest request, Executor executor, Consumer<ReadResult> callback) {
     if (request.after().contains(FUTURE_VERSION)) {
       futureReadCount.incrementAndGet();
+      return;
+    }
+    if (request.keys().contains("/withheld")) {
+      executor.execute(
+          () -> callback.accept(new ReadResult.Refused(ReadResult.Cause.ROW_WITHHELD, 0)));
       return;
     }
     if (answeredReadCount.get() >= maxReadCount.get()) {
@@ -164,6 +171,23 @@ class WatchLoopTest implements EdgeReader {
     readEvent(lines, "event: snapshot.id: 0:6:0");
     assertThat(parseMillis(readEvent(lines, "event: heartbeat"), "current_at_ms"))
         .isLessThanOrEqualTo((System.nanoTime() - startNanos) / 1_000_000);
+  }
+
+  @Test
+  void statusCountsTheHeartbeatsOfFreshAndRefusedWatches() throws Exception {
+    startClock();
+    Iterator<String> lines = openWatch("/a", "");
+    readEvent(lines, "event: snapshot");
+    await().until(() -> source.metrics().countReads().servedCount() > 0);
+
+    readEvent(openWatch("/withheld", ""), "event: stale");
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(source.metrics().countReads().refusedCountsByCause())
+                    .hasEntrySatisfying(
+                        "row_withheld", count -> assertThat(count).isGreaterThan(1)));
   }
 
   @Test
