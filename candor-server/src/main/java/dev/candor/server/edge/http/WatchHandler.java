@@ -35,6 +35,7 @@ public final class WatchHandler implements HttpHandler {
   private final WatchSource source;
   private final AccessControl access;
   private final WatchBudget budget;
+  private final LargeReadBudget largeReadBudget;
   private final HttpHandler next;
   private final Map<EventLoop, WatchLoop> loops = new ConcurrentHashMap<>();
 
@@ -43,6 +44,7 @@ public final class WatchHandler implements HttpHandler {
    */
   public WatchHandler(WatchSource source, AccessControl access, long maxBytes, HttpHandler next) {
     budget = new WatchBudget(maxBytes);
+    largeReadBudget = new LargeReadBudget(source.topology().shardCount());
     this.source = source;
     this.access = access;
     this.next = next;
@@ -99,7 +101,8 @@ public final class WatchHandler implements HttpHandler {
         .filter(id -> !id.isEmpty())
         .forEach(id -> headers.add(CandorHeaders.AFTER, id));
     WatchLoop watches =
-        loops.computeIfAbsent(exchange.getEventLoop(), loop -> new WatchLoop(source, budget, loop));
+        loops.computeIfAbsent(
+            exchange.getEventLoop(), loop -> new WatchLoop(source, budget, largeReadBudget, loop));
     ReadRequest request =
         watches.internRequest(
             new ReadRequest(keys, Requests.parseAfter(headers, source.topology().shardCount())));

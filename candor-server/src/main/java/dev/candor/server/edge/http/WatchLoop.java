@@ -6,8 +6,10 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ final class WatchLoop {
   /** A change that many watches share must leave room for other reads. */
   private static final int MAX_READ_COUNT = 256;
 
-  /** The four queues together stay within the keys that may wait on a loop, so none is refused. */
+  /** The keys that each {@link ReadQueue} may read at a time. */
   private static final int MAX_KEY_COUNT = 8_192;
 
   /** Larger groups have their own queues, so that a few slow ones delay no small group. */
@@ -45,25 +47,12 @@ final class WatchLoop {
           && keyCount + countKeys(queuedGroups.getFirst()) <= MAX_KEY_COUNT) {
         WatchGroup group = queuedGroups.removeFirst();
         keyCount += countKeys(group);
-        group.startRead(
-            loop,
-            result -> {
+        startRead(
+            group,
+            () -> {
               keyCount -= countKeys(group);
-              try {
-                group.onResult(result);
-              } catch (RuntimeException e) {
-                endFailedGroup(group, e);
-              }
               startReads();
             });
-      }
-    }
-
-    private void setQueued(WatchGroup group, boolean isQueued) {
-      if (isQueued) {
-        queuedGroups.add(group);
-      } else {
-        queuedGroups.remove(group);
       }
     }
   }
@@ -82,6 +71,7 @@ final class WatchLoop {
 
   private final WatchSource source;
   private final WatchBudget budget;
+  private final LargeReadBudget largeReadBudget;
   private final EventLoop loop;
   private final Map<ReadRequest, WatchGroup> groups = new HashMap<>();
   private final List<WatchGroup> polledGroups = new ArrayList<>();
@@ -90,15 +80,19 @@ final class WatchLoop {
   private final Map<ReadRequest, Reservation> reservations = new HashMap<>();
 
   private final ReadQueue readQueue = new ReadQueue();
-  private final ReadQueue largeReadQueue = new ReadQueue();
+
+  /** The large groups that wait for {@link #largeReadBudget}. */
+  private final SequencedSet<WatchGroup> largeQueuedGroups = new LinkedHashSet<>();
 
   /** Any client can name a future tick, whose reads hold their slots until they time out. */
   private final ReadQueue futureReadQueue = new ReadQueue();
 
   private final ReadQueue largeFutureReadQueue = new ReadQueue();
 
-  WatchLoop(WatchSource source, WatchBudget budget, EventLoop loop) {
+  WatchLoop(
+      WatchSource source, WatchBudget budget, LargeReadBudget largeReadBudget, EventLoop loop) {
     this.budget = budget;
+    this.largeReadBudget = largeReadBudget;
     this.source = source;
     this.loop = loop;
   }
@@ -164,7 +158,7 @@ final class WatchLoop {
     try {
       pollGroups();
       readQueue.startReads();
-      largeReadQueue.startReads();
+      startLargeReads();
       futureReadQueue.startReads();
       largeFutureReadQueue.startReads();
     } catch (RuntimeException e) {
@@ -200,9 +194,46 @@ final class WatchLoop {
       }
       boolean isAhead = needsRead && group.isAheadOfEdge();
       boolean isLarge = countKeys(group) > MAX_SMALL_KEY_COUNT;
-      (isLarge ? largeReadQueue : readQueue).setQueued(group, needsRead && !isAhead);
-      (isLarge ? largeFutureReadQueue : futureReadQueue).setQueued(group, isAhead);
+      setQueued(isLarge ? largeQueuedGroups : readQueue.queuedGroups, group, needsRead && !isAhead);
+      setQueued((isLarge ? largeFutureReadQueue : futureReadQueue).queuedGroups, group, isAhead);
     }
+  }
+
+  private static void setQueued(
+      SequencedSet<WatchGroup> queue, WatchGroup group, boolean isQueued) {
+    if (isQueued) {
+      queue.add(group);
+    } else {
+      queue.remove(group);
+    }
+  }
+
+  /** Runs in polls only, so that a loop does not take back at once what its reads release. */
+  private void startLargeReads() {
+    BitSet blockedShards = new BitSet(0);
+    for (Iterator<WatchGroup> queued = largeQueuedGroups.iterator(); queued.hasNext(); ) {
+      WatchGroup group = queued.next();
+      Runnable release =
+          largeReadBudget.tryAcquire(group.getShards(), countKeys(group), blockedShards);
+      if (release != null) {
+        queued.remove();
+        startRead(group, release);
+      }
+    }
+  }
+
+  private void startRead(WatchGroup group, Runnable onEnd) {
+    group.startRead(
+        loop,
+        result -> {
+          try {
+            group.onResult(result);
+          } catch (RuntimeException e) {
+            endFailedGroup(group, e);
+          } finally {
+            onEnd.run();
+          }
+        });
   }
 
   /**

@@ -66,6 +66,7 @@ class WatchLoopTest implements EdgeReader {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final AtomicLong nowMillis = new AtomicLong();
   private final AtomicInteger futureReadCount = new AtomicInteger();
+  private final AtomicInteger unansweredReadCount = new AtomicInteger();
   private final AtomicInteger answeredReadCount = new AtomicInteger();
   private final AtomicInteger maxReadCount = new AtomicInteger(Integer.MAX_VALUE);
   private final AtomicLong tick = new AtomicLong(5);
@@ -114,6 +115,7 @@ class WatchLoopTest implements EdgeReader {
       return;
     }
     if (answeredReadCount.get() >= maxReadCount.get()) {
+      unansweredReadCount.incrementAndGet();
       return;
     }
     byte[] body =
@@ -246,7 +248,11 @@ class WatchLoopTest implements EdgeReader {
             exchange -> {
               loop.compareAndSet(
                   null,
-                  new WatchLoop(source, new WatchBudget(Long.MAX_VALUE), exchange.getEventLoop()));
+                  new WatchLoop(
+                      source,
+                      new WatchBudget(Long.MAX_VALUE),
+                      new LargeReadBudget(1),
+                      exchange.getEventLoop()));
               exchange.startResponse(Responses.create(HttpResponseStatus.OK));
               Runnable tokenCheck =
                   () -> {
@@ -307,6 +313,25 @@ class WatchLoopTest implements EdgeReader {
 
     assertSnapshotArrives();
     assertThat(futureReadCount).hasValue(8_192 / 128 + 1);
+  }
+
+  @Test
+  void largeWatchesReadConcurrentlyUpToTheLimitOfTheEdge() throws Exception {
+    maxReadCount.set(0);
+    String sharedKeys =
+        IntStream.range(1, 4_096)
+            .mapToObj(index -> "&key=/s" + index)
+            .collect(Collectors.joining());
+    for (int index = 0; index <= 14; index++) {
+      // The last watch is small, and waits for none of the others.
+      String form = "key=/" + index + (index < 14 ? sharedKeys : "");
+      RawClient client = servers.connectClient(server);
+      client.sendText(
+          formatHead("POST /_candor/watch?checks_age", "Content-Length: " + form.length()) + form);
+      assertThat(client.readHead().status()).isEqualTo(200);
+    }
+
+    await().during(Duration.ofMillis(100)).until(() -> unansweredReadCount.get() == 12 + 1);
   }
 
   @Test
