@@ -11,3 +11,5 @@
 **Tests.** `PostgresCostIT.deleteOfWideMembersCountsTheirBodies`.
 
 **Cost.** One more read of the store for each changed member, and two if its transaction is streamed; with an `order_by`, both bodies are also parsed once more. That DELETE is now a large transaction, and refuses its own table for 2.6 s.
+
+**Independent test.** A model that wrote none of the fix found that only a key's first change was weighed for its indexes, and that a TRUNCATE repeated the new reads for each table. [Both are fixed](replaced-changes-weigh-nothing.md).

@@ -14,3 +14,5 @@ The range carries the collection's version. A leader of 0.10.0 leaves the range 
 **Tests.** In `CollectionModelTest`: `changeReadsOnePathOfItsTreeWhateverTheLimit`, `versionChangesExactlyWithTheShownRows` and `rangeOfAnEarlierVersionIsNotTrusted`.
 
 **Cost.** One more record for each new version of a limited collection that has outgrown one node. The first change of a collection that 0.10.0 stored reads its shown entries once more, without keeping them.
+
+**Independent test.** A model that wrote none of the fix compared 18 collections, with limits from 1 to 5,000, with SQL after each round of changes around their limits. Three replicas went from 0.10.0 to this version, back, and forward again, and each version led twice. No body differed, and no version had two bodies.

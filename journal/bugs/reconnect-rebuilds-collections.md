@@ -9,3 +9,5 @@
 **Fix.** `TableCollections.defineWithheld` keeps a stored definition that matches the settings apart from its order. The release replaces it only if the order has changed.
 
 **Tests.** `PostgresCostIT.sessionThatStartsWithACopyKeepsTheIndex`.
+
+**Independent test.** A model that wrote none of the fix changed a sort column from `int` to `text` and back, and killed the leader before the table's release, three times. The collections then had the order of SQL.

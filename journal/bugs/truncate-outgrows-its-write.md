@@ -11,3 +11,5 @@
 **Tests.** `PostgresCostIT.truncateOfLongKeysStaysWithinTheBuffer`, and `StoredRecordTest` for the limit of the scan.
 
 **Cost.** More tables are swept, and a reconnect or a large transaction during a sweep copies its table.
+
+**Independent test.** A model that wrote none of the fix truncated and refilled six tables with one literal prefix, also twice in one transaction. Their collections and sampled rows equalled SQL. A TRUNCATE of 100 tables [still refused the shard](replaced-changes-weigh-nothing.md).

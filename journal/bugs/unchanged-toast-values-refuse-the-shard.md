@@ -11,3 +11,5 @@
 **What failed.** The first version never resumed if the last replayed row had just filled the buffer: the fence's transaction was then empty, and was not written. A transaction with a seal action now always is.
 
 **Tests.** `PostgresCostIT.updateBesideUnchangedToastValuesIsStoredBesideTheStream`.
+
+**Independent test.** A model that wrote none of the fix killed the leader three times while a copy's backlog was deferred, and once let the deferral finish. After a kill the successor copied the table, and the collections and sampled rows always equalled SQL. Many updates of one row [still refused the shard](replaced-changes-weigh-nothing.md).

@@ -15,3 +15,5 @@ If a partition column is omitted, the row's identity is unknown, and its next ch
 **Tests.** `PostgresCostIT.rowOfManyLargeColumnsRefusesOnlyItsKey`. `largeUnlistedColumnsRefuseNothing` guards the rejected design.
 
 **Cost.** With `REPLICA IDENTITY FULL`, an UPDATE that shrinks a row of over 4 MiB may have to assign the large columns that it keeps, as with any other identity.
+
+**Independent test.** A model that wrote none of the fix ran 40 transactions with random values of up to 3.2 MB in 12 columns, large enough to be streamed, on an origin with 256 MiB. The database had LATIN1, column names outside ASCII, partitions with different column orders, a list of `columns`, both replica identities, and copies in between. Each row equalled SQL, or was refused and had over 1 MiB.

@@ -143,6 +143,30 @@ class PostgresCostIT {
   }
 
   @Test
+  void updateOfInsertedMembersCountsTheirNewSortKeys() throws Exception {
+    assertLargeTransaction(
+        "INSERT INTO titles SELECT generate_series(1, 300); UPDATE titles SET title = repeat('x', 1000)",
+        "/first",
+        "[{\"id\":1}]");
+
+    database.execute("DELETE FROM titles");
+    cluster.awaitBody("/first", "[]");
+  }
+
+  /** Each UPDATE has about 100 bytes in the WAL, and its conversion copies the whole body. */
+  @Test
+  void repeatedUpdatesOfOneToastRowCountTheirBodies() throws Exception {
+    loadDocuments(1);
+
+    assertLargeTransaction(
+        "DO $$ BEGIN FOR i IN 1..200 LOOP UPDATE documents SET revision = i; END LOOP; END $$",
+        "/revisions",
+        "[{\"id\":1,\"revision\":200}]");
+
+    cluster.awaitBody("/documents/1", database.queryText("SELECT row_to_json(d) FROM documents d"));
+  }
+
+  @Test
   void membersOfARoutesCollectionCountWithTheirIndex() throws Exception {
     cluster.awaitBody("/cart", "[]");
 

@@ -17,7 +17,6 @@ import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.wal.WalMessage;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,7 +41,7 @@ final class TransactionBuffer implements ChangeSink {
   private final WalMessage.Begin begin;
   private long instant;
   private CommitTimes.Margin margin;
-  private final Map<String, Change> changes = new LinkedHashMap<>();
+  private final WeighedChanges changes;
 
   /** Withholdings, truncations and releases, which are stored after the changes. */
   private final List<Change> finalChanges = new ArrayList<>();
@@ -55,7 +54,6 @@ final class TransactionBuffer implements ChangeSink {
 
   private final List<Runnable> sealActions = new ArrayList<>();
   private VersionVector dependencies = VersionVector.EMPTY;
-  private long byteCount;
   private long deferredBytes;
   private long remainingScanWeight = MAX_SCAN_WEIGHT;
   private final long maxByteCount;
@@ -76,6 +74,7 @@ final class TransactionBuffer implements ChangeSink {
     this.misplacedRows = misplacedRows;
     this.previous = previous;
     this.begin = begin;
+    changes = new WeighedChanges(context.weigher()::estimateBytes);
     long commitMicros = context.authority().getDatabaseClock().assignMicros(begin.commitMicros());
     instant = commitMicros / CommitTimes.INSTANT_MICROS;
     margin = CommitTimes.Margin.of(commitMicros);
@@ -162,7 +161,7 @@ final class TransactionBuffer implements ChangeSink {
   void countRow(int spooledBytes) {
     deferredBytes += spooledBytes;
     addedCount++;
-    long totalBytes = byteCount + deferredBytes;
+    long totalBytes = changes.getByteCount() + deferredBytes;
     if (!isLarge
         && (totalBytes > maxByteCount
             || (totalBytes > ShardWriter.PART_BYTES
@@ -185,11 +184,12 @@ final class TransactionBuffer implements ChangeSink {
 
           @Override
           public void addChange(Change change) throws InterruptedException {
-            long previousByteCount = byteCount;
+            long previousByteCount = changes.getByteCount();
             putChange(change);
-            replayedBytes += Math.max(byteCount - previousByteCount, change.estimateBytes());
-            if (byteCount > maxByteCount) {
-              writer.writeChanges(takeChanges(), List.of(), null);
+            replayedBytes +=
+                Math.max(changes.getByteCount() - previousByteCount, change.estimateBytes());
+            if (changes.getByteCount() > maxByteCount) {
+              writer.writeChanges(changes.takeChanges(), List.of(), null);
             }
           }
 
@@ -218,8 +218,7 @@ final class TransactionBuffer implements ChangeSink {
    * @return whether a {@link TruncationSweep} must follow
    */
   boolean deleteKeys(KeyTemplate template) throws InterruptedException {
-    changes.keySet().removeIf(template::matches);
-    byteCount = changes.values().stream().mapToLong(context.weigher()::estimateBytes).sum();
+    changes.removeChanges(template::matches);
     List<Change> deletes = listDeletes(template);
     if (deletes == null) {
       truncatedTemplates.add(template);
@@ -272,7 +271,7 @@ final class TransactionBuffer implements ChangeSink {
 
   @Override
   public @Nullable Change findContent(String key) throws InterruptedException {
-    Change change = changes.get(key);
+    Change change = changes.findChange(key);
     return change != null || truncatedTemplates.stream().anyMatch(template -> template.matches(key))
         ? change
         : writer.findContent(key);
@@ -298,7 +297,7 @@ final class TransactionBuffer implements ChangeSink {
                 changesRows
                     ? previous.served().withChangeLsn(begin.commitLsn())
                     : previous.served());
-    List<Change> all = takeChanges();
+    List<Change> all = changes.takeChanges();
     all.addAll(finalChanges);
     writer.writeTransaction(all, dependencies.versions(), checkpoint, instant, margin);
     sealActions.forEach(action -> writer.runWhenSealed(_ -> action.run()));
@@ -318,7 +317,7 @@ final class TransactionBuffer implements ChangeSink {
   /** Returns null if the keys are too costly to find, or their deletes do not fit the buffer. */
   private @Nullable List<Change> listDeletes(KeyTemplate template) throws InterruptedException {
     List<Change> deletes = new ArrayList<>();
-    long[] remainingBytes = {maxByteCount - byteCount};
+    long[] remainingBytes = {maxByteCount - changes.getByteCount()};
     // The snapshot also seals the earlier writes, whose ticks are then below a truncation's.
     try (StoreSnapshot view = writer.openSnapshot()) {
       remainingScanWeight =
@@ -355,17 +354,6 @@ final class TransactionBuffer implements ChangeSink {
 
   private void putChange(Change change) {
     misplacedRows.recordChange(change);
-    Change replaced = changes.put(change.key(), change);
-    byteCount +=
-        replaced == null
-            ? context.weigher().estimateBytes(change)
-            : change.estimateBytes() - replaced.estimateBytes();
-  }
-
-  private List<Change> takeChanges() {
-    List<Change> taken = new ArrayList<>(changes.values());
-    changes.clear();
-    byteCount = 0;
-    return taken;
+    changes.putChange(change);
   }
 }
