@@ -23,3 +23,18 @@ A commit that the lost primary acknowledged and no origin stored leaves no trace
 **Tests.** `PostgresLossIT`, and `CheckpointTest.positionKeepsTheServedPositionOrEstimatesIt`. Two tests of `PostgresRecoveryIT`, and `PostgresListedStandbyIT.listedStandbyThatAnswersNeedNotReplicate`, expected the silent reversion. They now expect the refusal, accept the loss, and keep their assertions.
 
 **Cost.** A lossy failover refuses its shard until an operator acts. Without a proof, the tables are read twice. The position's record grows by 26 bytes, which 0.10.0 ignores.
+
+## Independent test
+
+A model that wrote none of the fix ran it on real processes with PostgreSQL 16.14.
+
+**Held.** With three replicas, four lossless failovers in a row, two while no origin ran, and a slot that was dropped after a restart needed no operator. A restored slot became no proof through three restarts of the origin. A second recovery of one backup to the same timeline ID was refused.
+A store of 0.10.0 was refused after a lossy failover, and served after a lossless one. A rolling upgrade of three replicas, with leaders of both releases, copied no table.
+
+**Found and fixed.** A shard was `rolled_back` after a restore on the same timeline. The promotion of that server's standby ended the refusal, and the older row returned, because the new timeline left the stored ID after the stored LSN.
+The `ServedPosition` now records that a server without a proof had that timeline or an earlier one. The tables are then compared on every later timeline, until a session follows a server again. The test is `PostgresLossIT.promotedStandbyOfARestoredServerIsRefusedToo`, and the record grows by 1 byte.
+
+**What cannot be told apart.** In one execution, a standby with every commit is promoted and a row is updated. In the other, a backup is restored on the same timeline, its WAL passes the stored LSN, and its standby is promoted, all while no origin is connected.
+Both show a history that leaves the timeline after that LSN, no slot and a differing row. The first must need no operator. The test is `restoreAndPromotionWhileNoOriginIsConnectedAreRefused`.
+
+While the shard was `rolled_back`, it stayed refused through a kill and a handover of its leader. An acceptance outlasted a kill of the leader directly after it, and the return of the former primary needed none.

@@ -17,3 +17,8 @@ Two queries also compared `usename` with `current_user`, which differs after `AL
 **Tests.** In `PostgresSessionSettingsIT`: `unqualifiedTableFollowsTheSearchPathOfNewSessions`, `operatorsAndFunctionsOfTheApplication...` and `standbyAnswersUnderTheDefaultIsolationLevelSerializable`.
 
 **Cost.** Two more round trips for each connection. Resetting a role's or database's path causes a reconnect.
+
+## Independent test
+
+A model that wrote none of the fix changed the path 22 times beside a running origin, on PostgreSQL 16.14 with intarray, citext, hstore and ltree. It used quoted, non-ASCII and overlong names, `$user`, `pg_temp`, `FROM CURRENT`, `ALTER ROLE ALL`, resets, and renamed schemas.
+A read 1 s after each change had the row that a new session would see. It found nothing.

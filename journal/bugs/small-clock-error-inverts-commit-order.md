@@ -22,3 +22,8 @@ No cut is provable, so a refusal would last as long as the writes. After 8 such 
 The remainder is `CommitCutTest.keysThatChangeAtEveryBoundaryAreNotCutBetweenCloseCommits`.
 
 **Cost.** A delta with such commits grows by 5 bytes, and 2 for each key. Simulated, with 1,000 commits a second on 12 keys in three regions, a snapshot's p50 rose from 90 to 111 ms and its p99 from 141 to 288 ms, without a refusal.
+
+## Independent test
+
+A model that wrote none of the fix ran two PostgreSQL 16.14 servers 1.8 ms apart, with commits of 0.6 ms. It read snapshots of two collections, a watch of two rows, and a watch of a collection and a row.
+0.10.0 inverted 36 of 10,784 snapshots and 19 of 2,080 events. The fix inverted none of 16,680 and 3,102, and refused no snapshot. Pages were not run.

@@ -15,3 +15,15 @@ A logical replica that takes over looks like any subscriber that stops, and an i
 **Tests.** `PostgresUnseenSuccessorIT.slotThatWasUsedWhileNoOriginWasConnected...`, and for the remainder `standbyWithoutASlot...`.
 
 **Cost.** One query a second. A WAL archiver that uses a new slot only while no origin is connected needs its slot's name ignored once.
+
+## Independent test
+
+A model that wrote none of the fix ran it on real processes with PostgreSQL 16.14. The slots of a listed and an ignored standby, and a reserved one, refused nothing across restarts and crashes of the origin and the primary. It found and fixed these:
+
+| How it showed | Cause | Fix | Test in `PostgresUnseenSuccessorIT` |
+| --- | --- | --- | --- |
+| The origin's slot was invalidated during the outage. Reads were stale, with a Healthy status | A session that began with a snapshot counted no slot | The stored transaction counts on the same timeline. The session's first write contains the unexplained slots, since it replaces that transaction | `unseenSlotRefusesTheShardAfterASnapshot` |
+| Under load, the existing test got 200 after it had dropped the slot | A slot is active while a command drops or advances it, and a poll took that for its standby's return | Only a WAL sender past its start explains a slot | `slotThatWasUnseenDuringAPause...` |
+| The origin was paused for 1.1 s and kept its session. Reads were stale, with a Healthy status | Only a session's first poll counted slots | Each poll after a gap of over 1 s does, from the LSN of the previous one. That costs one more query a second | The same |
+
+A store of 0.10.0 knows no slots. If an ignored standby advances its slot and stops while the only origin is being upgraded, the shard is refused until that standby returns or the slot's name is ignored.

@@ -6,6 +6,7 @@ import static dev.candor.cli.postgres.StandbyFixtures.disconnectStandby;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
 import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failovers and restores need an operator if, and only if, they can revert a served row. */
 class PostgresLossIT {
@@ -105,6 +107,51 @@ class PostgresLossIT {
   }
 
   @Test
+  void promotedStandbyOfARestoredServerIsRefusedToo() throws Exception {
+    try (var server = new PostgresServer();
+        var cluster = startCluster(directory, server)) {
+      createBackup(server, cluster);
+      writeValue(server, cluster, "lost");
+      restoreWithoutSlot(server, cluster);
+      cluster.awaitLoss(KEY);
+
+      cluster.nodes().getControl().pauseNode(ORIGIN);
+      promoteInPlace(server);
+      cluster.nodes().getControl().resumeNode(ORIGIN);
+      StandbyFixtures.awaitProblem(cluster, "its timeline 2");
+
+      cluster.acceptLoss(KEY);
+      cluster.awaitBody(KEY, PostgresCluster.formatItem(1, "old"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the timeline's history equals that of a failover that lost nothing")
+  void restoreAndPromotionWhileNoOriginIsConnectedAreRefused() throws Exception {
+    try (var server = new PostgresServer();
+        var cluster = startCluster(directory, server)) {
+      createBackup(server, cluster);
+      writeValue(server, cluster, "lost");
+      cluster.nodes().getControl().pauseNode(ORIGIN);
+      restoreWithoutSlot(server);
+      promoteInPlace(server);
+      cluster.nodes().getControl().resumeNode(ORIGIN);
+
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster.readKey(KEY).body().equals(PostgresCluster.formatItem(1, "old"))
+                      || cluster
+                          .nodes()
+                          .getAdmin(cluster.nodes().getOrigin(0), "/status")
+                          .body()
+                          .contains("accept-loss"));
+      cluster.assertRefusedAfterLease(KEY);
+    }
+  }
+
+  @Test
   void removedTableAfterARestartOfTheServerNeedsNoOperator() throws Exception {
     try (var server = new PostgresServer()) {
       Path config = StandbyFixtures.prepareDatabase(directory, server);
@@ -137,17 +184,29 @@ class PostgresLossIT {
     cluster.awaitFence();
   }
 
-  /** Like a base backup, which has no slots. Its WAL passes the stored position. */
   private static void restoreWithoutSlot(PostgresServer server, PostgresCluster cluster)
       throws Exception {
     cluster.nodes().getControl().pauseNode(ORIGIN);
+    restoreWithoutSlot(server);
+    cluster.nodes().getControl().resumeNode(ORIGIN);
+  }
+
+  /** Like a base backup, which has no slots. Its WAL passes the stored position. */
+  private static void restoreWithoutSlot(PostgresServer server) throws Exception {
     server.killServer();
     server.restoreBackup();
     server.startServer();
     new TestDatabase(server, "shard0")
         .execute(
             DROP_SLOT + "; SELECT pg_logical_emit_message(true, 'padding', repeat('x', 4000000))");
-    cluster.nodes().getControl().resumeNode(ORIGIN);
+  }
+
+  /** Begins a timeline at the end of the WAL, as the promotion of a current standby does. */
+  private static void promoteInPlace(PostgresServer server) throws Exception {
+    server.killServer();
+    Files.createFile(server.getDataDirectory().resolve("standby.signal"));
+    server.startServer();
+    new TestDatabase(server, "shard0").execute("SELECT pg_promote()");
   }
 
   private static void stopReplication(PostgresServer primary, PostgresServer standby)

@@ -9,12 +9,14 @@ import static dev.candor.cli.postgres.StandbyFixtures.prepareDatabase;
 import static dev.candor.cli.postgres.StandbyFixtures.promoteAndUpdate;
 import static dev.candor.cli.postgres.StandbyFixtures.reloadSettings;
 import static dev.candor.cli.postgres.StandbyFixtures.startCluster;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.cli.Candor;
 import dev.candor.cli.cluster.ClusterManifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -87,6 +89,42 @@ class PostgresUnseenSuccessorIT {
   }
 
   @Test
+  void unseenSlotRefusesTheShardAfterASnapshot() throws Exception {
+    try (var primary = new PostgresServer();
+        var cluster = startCluster(directory, primary)) {
+      createUnseenSlot(
+          primary,
+          cluster,
+          "SELECT pg_terminate_backend(pid, 30000) FROM pg_stat_activity WHERE starts_with(application_name, 'candor')",
+          "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots WHERE slot_type = 'logical'");
+
+      awaitProblem(cluster, "the slot 'unseen' was used");
+      cluster.assertRefusedAfterLease(KEY);
+      assertThat(cluster.getCounter("snapshots")).isEqualTo(2);
+    }
+  }
+
+  /** {@code pg_drop_replication_slot} acquires the slot too, but too briefly for a test. */
+  @Test
+  void slotThatWasUnseenDuringAPauseRefusesTheShardWhileAnSqlFunctionAcquiresIt() throws Exception {
+    try (var primary = new PostgresServer();
+        var cluster = startCluster(directory, primary)) {
+      createUnseenSlot(primary, cluster);
+      awaitProblem(cluster, "the slot 'unseen' was used");
+
+      new TestDatabase(primary, "shard0")
+          .execute(
+              """
+              DO $$BEGIN WHILE clock_timestamp() < now() + interval '2s' LOOP
+                PERFORM pg_replication_slot_advance('unseen', pg_current_wal_lsn()) FROM generate_series(1, 1000);
+              END LOOP; END$$
+              """);
+
+      cluster.assertRefusedAfterLease(KEY);
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       "the primary has no trace of the standby, so it looks like one that never had any")
   void standbyWithoutASlotThatIsPromotedWhileNoOriginIsConnectedIsNoticed() throws Exception {
@@ -100,5 +138,22 @@ class PostgresUnseenSuccessorIT {
         cluster.assertFresh(KEY, PostgresCluster.formatItem(1, "new"));
       }
     }
+  }
+
+  /** Pauses the origin meanwhile, and runs {@code statements} before it resumes. */
+  private static void createUnseenSlot(
+      PostgresServer primary, PostgresCluster cluster, String... statements) throws Exception {
+    cluster.awaitFence();
+    cluster.nodes().getControl().pauseNode("origin-0");
+    TestDatabase database = new TestDatabase(primary, "shard0");
+    Thread.sleep(Duration.ofMillis(1_100)); // Exceeds the interval of the slots' polls.
+    // The slot reserves the WAL from the last checkpoint.
+    database.execute("SELECT pg_logical_emit_message(true, 'padding', '')");
+    database.execute("CHECKPOINT");
+    database.execute("SELECT pg_create_physical_replication_slot('unseen', true)");
+    for (String statement : statements) {
+      database.execute(statement);
+    }
+    cluster.nodes().getControl().resumeNode("origin-0");
   }
 }

@@ -49,6 +49,9 @@ record LossCheck(
       // The proof must outlast the slot, if this session ends during the snapshot.
       storeCheckpoint(stored.withServed(stored.served().withServerStartTime(primary.startTime())));
       return;
+    } else if (primary.timeline() <= stored.source().timeline()) {
+      // A promotion of this server's standby must not count as a proof.
+      storeCheckpoint(stored.withServed(stored.served().withAmbiguousTimeline()));
     }
     context.status().setState(SourceStatus.State.SNAPSHOT, "comparing the rows, because " + doubt);
     String difference;
@@ -77,6 +80,9 @@ record LossCheck(
         "the last stored change at " + LogSequenceNumber.valueOf(changeLsn).asString();
     if (changeLsn == 0 || !stored.source().systemId().equals(primary.systemId())) {
       return null; // Only postgres.system_identifiers selects another system.
+    } else if (timeline != primary.timeline() && stored.served().isTimelineAmbiguous()) {
+      return "its timeline %d may descend from a restored server that lacked %s"
+          .formatted(primary.timeline(), position);
     } else if (timeline != primary.timeline()) {
       return queryForkLsn(timeline) > changeLsn
           ? null

@@ -7,6 +7,7 @@ import dev.candor.server.postgres.catalog.TableCheck;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.failover.Members;
+import dev.candor.server.postgres.failover.PhysicalSlots;
 import dev.candor.server.postgres.failover.PrimaryWatcher;
 import dev.candor.server.postgres.failover.ReplicationSlot;
 import dev.candor.server.postgres.failover.ServerState;
@@ -89,12 +90,15 @@ final class SourceSession {
         }
         String reason =
             snapshotReason != null ? snapshotReason : findSnapshotReason(source, control);
+        long polledLsn = findPolledLsn(source);
+        Members members = PhysicalSlots.addUnseenSlots(control, selectMembers(source), polledLsn);
         Checkpoint start;
         long startLsn;
         if (reason == null) {
           // Nothing is stored before the stream has proven that this server has those commits.
           start =
               Objects.requireNonNull(stored)
+                  .withMembers(members)
                   .withServed(stored.served().withServerStartTime(primary.startTime()));
           startLsn = Objects.requireNonNull(start.transaction()).commitLsn();
         } else {
@@ -115,6 +119,7 @@ final class SourceSession {
                     Objects.requireNonNull(created.getSnapshotName()),
                     tables,
                     source,
+                    members,
                     new ServedPosition(startLsn - 1, primary.startTime()));
           } finally {
             watchdog.stopThread();
@@ -139,7 +144,7 @@ final class SourceSession {
                       context.clock(),
                       ServerState.query(fenceConnection),
                       start.members(),
-                      reason == null ? startLsn : Long.MAX_VALUE),
+                      polledLsn),
                   new ReplicatedCommits(
                       () -> {
                         var _ = context.authority().requestVersion();
@@ -242,14 +247,8 @@ final class SourceSession {
     return null;
   }
 
-  private Checkpoint takeSnapshot(
-      SqlConnection control,
-      SqlConnection replication,
-      String snapshotName,
-      List<TableSchema> tables,
-      Checkpoint.Source source,
-      ServedPosition served)
-      throws SQLException, InterruptedException {
+  /** Returns the stored members that apply to {@code source}. */
+  private Members selectMembers(Checkpoint.Source source) {
     Members members = Members.NONE;
     if (stored != null && stored.source().systemId().equals(source.systemId())) {
       members =
@@ -257,7 +256,30 @@ final class SourceSession {
               ? stored.members()
               : stored.members().withoutStandbyNames();
     }
-    members = members.withSystemId(source.systemId());
+    return members.withSystemId(source.systemId());
+  }
+
+  /**
+   * Returns up to where an origin polled the timeline of {@code source}, or else the highest LSN.
+   */
+  private long findPolledLsn(Checkpoint.Source source) {
+    return stored != null
+            && stored.transaction() != null
+            && stored.source().systemId().equals(source.systemId())
+            && stored.source().timeline() == source.timeline()
+        ? stored.transaction().commitLsn()
+        : Long.MAX_VALUE;
+  }
+
+  private Checkpoint takeSnapshot(
+      SqlConnection control,
+      SqlConnection replication,
+      String snapshotName,
+      List<TableSchema> tables,
+      Checkpoint.Source source,
+      Members members,
+      ServedPosition served)
+      throws SQLException, InterruptedException {
     long fingerprint = context.computeMappingFingerprint();
     List<String> patterns = context.listKeyPatterns();
     List<String> allPatterns =

@@ -168,7 +168,7 @@ class CheckpointTest {
             Map.of(),
             Members.NONE,
             transaction,
-            new ServedPosition(500, "1.5"));
+            new ServedPosition(500, "1.5", true));
     WireWriter formerPosition = new WireWriter();
     formerPosition.writeBoolean(true);
     formerPosition.writeLong(transaction.commitLsn());
