@@ -95,7 +95,8 @@ class ReloadAndLogIT {
       reload(edge, "{path: /app/**, acces: public}", "acces");
       reload(
           edge,
-          route + ", cache_with_cookies: true}, {path: /pinned/**, access: public, placement: {shard: 1}}",
+          route
+              + ", cache_with_cookies: true}, {path: /pinned/**, access: public, placement: {shard: 1}}",
           "placement can change only with a restart");
       assertThat(edge.getAdmin("/metrics").body()).contains("candor_reload_failed 1");
       assertThat(edge.get("/app/page").body()).isEqualTo("1");

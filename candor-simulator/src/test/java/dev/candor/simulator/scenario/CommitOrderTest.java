@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots of shards whose writers commit to databases, each with its own decoding delay. */
@@ -106,7 +107,7 @@ class CommitOrderTest {
 
   /** The inversions also show that the checker detects them. */
   @ParameterizedTest
-  @CsvSource({"9, 5", "9, 20"})
+  @CsvSource({"9, 5"})
   void unmeasuredSkewKeepsDeclaredDependencies(long seed, long stepMillis) {
     assertThat(runWorkload(seed, 1, 30, stepMillis, 0).violations())
         .isNotEmpty()
@@ -114,9 +115,19 @@ class CommitOrderTest {
     assertThat(refusedCount).isZero();
   }
 
+  /** Only a declared dependency can prove so small a skew, and then the edge must refuse. */
+  @ParameterizedTest
+  @ValueSource(longs = {8, 9, 13})
+  void unprovableSkewRefusesNoSnapshot(long seed) {
+    assertThat(runWorkload(seed, 1, 0, 20, 0).violations())
+        .isNotEmpty()
+        .allMatch(violation -> violation.promise() == Promise.COMMIT_ORDER);
+    assertThat(refusedCount).isZero();
+  }
+
   /** No origin measures this skew, but some edges prove it from stamps or dependencies. */
   @ParameterizedTest
-  @CsvSource({"9, 30", "9, 60"})
+  @CsvSource({"9, 20", "9, 30", "9, 60"})
   void partlyDetectedSkewKeepsDeclaredDependencies(long seed, long stepMillis) {
     assertThat(runWorkload(seed, 1, 30, stepMillis, 0).violations())
         .isNotEmpty()

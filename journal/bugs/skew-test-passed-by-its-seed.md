@@ -1,0 +1,17 @@
+# A test of unmeasured skew passed only by its seed
+
+Found by a full test run, after changes that moved the simulator's schedule.
+
+**Symptom.** `CommitOrderTest.unmeasuredSkewKeepsDeclaredDependencies` required that no snapshot is refused after an unmeasured clock step of 20 ms. It got 20 refusals with `clock_skew`.
+
+**Cause.** The test was wrong. Declared dependencies can prove such a skew to an edge, which then must refuse. Runs with refusals, of 16 seeds (simulated):
+
+| Step | 0.10.0 | Now | Now, without dependencies |
+| --- | --- | --- | --- |
+| 5 ms | 0 | 0 | not run |
+| 10 ms | 0 | 4 | not run |
+| 20 ms | 1 | 4 | 0 |
+
+So edges now prove a real skew more often. The likely reason is that the margin of 2 ms makes them try more boundaries; that was not traced.
+
+**Fix.** The case of 20 ms is split. Without dependencies, `unprovableSkewRefusesNoSnapshot` allows no refusal, with the former seed and two others that had refusals. With them, it joins the cases of partly detected skew. The case of 5 ms is unchanged.
