@@ -21,7 +21,7 @@ A model that wrote none of the fix found that it caused a regression, because a 
 | A watch of 40 keys, while two of 4,096 wait for another shard's paused origin | 0 | 1 | 0 |
 
 **Second fix.** Large watches that wait for no future tick share one `LargeReadBudget` on the edge: 49,152 of the control thread's 65,536 keys, with a share for each shard. The reads of watches no longer count against their loop's budget, where they would refuse other misses.
-The 24 watches above still get no `stale`, with 2 and with 16 loops.
+The 24 watches above still get no `stale`, with 2 and with 16 loops. The last column held in three of four runs. The other shared its cores with a bulk write, and had one `stale`.
 
 **Tests.** `WatchLoopTest.largeWatchesReadConcurrentlyUpToTheLimitOfTheEdge`, `LargeReadBudgetTest`, `ReadLoopTest.readsOfWatchesLeaveTheBudgetToOtherMisses`.
 

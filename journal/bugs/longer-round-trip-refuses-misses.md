@@ -23,3 +23,7 @@ Both cases of `LogRateTest` now keep their log busy, with the same assertions: o
 **What remains.** While over 20% of the segments are lost, the rate still falls to its minimum, because that loss looks like a policer's. A value that takes over 450 ms at the granted rate makes its region refuse other misses of the shard, which would wait behind it.
 
 **On real processes.** On 5 cores of a busy 32-core machine, 0.10.0 refused reads beyond 10 s in two of three steps. Now every read of all three is served (one run each).
+
+## Independent test
+
+A model that wrote none of the fix checked the changed `LogRateTest`. Its assertions are the same, and its new reads are needed because an idle log ignores its round trip. `longStepsOfTheOwnerKeepTheRate` still fails if the owner's own delay is not subtracted. No route change was tried on real processes.

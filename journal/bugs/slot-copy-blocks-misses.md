@@ -23,3 +23,13 @@ because none looked up such a version between deltas. The reproduction's own che
 **Cost.** Up to a second copy of 5 s of key IDs at a holder, about 2 B each, while old versions arrive. An urgent copy still takes most of its receiver's control thread for some seconds, in steps that delay no read.
 
 **On real processes.** On 5 cores of a busy 32-core machine, 0.10.0 failed 44,872 of 52,479 reads from 10 s after the pause (one run). Two runs now failed none.
+
+## Independent test
+
+A model that wrote none of the fix read `ReceiptGroups` for expired groups, repeated ticks and resets, and found no missed change. On real processes:
+
+| Run | Result |
+| --- | --- |
+| 4 edges, 30,000 writes/s of 200,000 pushed keys and a storm; owners and other edges paused for 5.5 to 6 s, and owners killed during copies | No stale or wrong answer. Reads failed only in the first 5 s of an owner's pause, under 40 a second. |
+| The same with pauses only | None of 119,360 sampled bodies was sent twice. With kills, 35 of 197,644 were. |
+| 2 regions, 2.8 million keys in storms, pauses of edges and leaders of over 5 s, and a kill | 88,516 recorded reads kept freshness, causal order and monotonic versions. |

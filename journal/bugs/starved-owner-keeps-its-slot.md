@@ -27,3 +27,16 @@ Counting the readers' overdue fetches was rejected by reading: a slow path to th
 **Cost.** Slots can stay with their standbys after a stall, so an edge can own twice its share, and a reader's first query takes one more hop. An owner without a ready standby cannot yield, and is left to the election.
 
 **On real processes.** On 5 cores of a busy 32-core machine, 0.10.0 failed 13,312 reads after the first 10 s (one run). Two runs now failed none, also in the first 10 s.
+
+## Independent test
+
+A model that wrote none of the fix ran 4 or 5 edges at 5,000 to 10,000 reads a second, on a machine with other load. No run had a wrong answer.
+
+| Fault | Result |
+| --- | --- |
+| The owner shares one core with 12 or 40 busy processes | It lost the slot. With 40, reads at other edges failed in the first second only, and with 12 none did. |
+| Another edge is starved in that way, and the owner is killed or stopped | No read failed at the other edges. |
+| Storms on saturated cores, two runs of each release | 28 and 26 grants, against 24 and 30 for 0.10.0. Both releases refused many reads, and which served more differed between the runs. |
+| Edges and origins of 0.10.0 among new ones, with pauses, steal, a kill and a rolling upgrade | Reads failed only during a pause. Sampled bodies were repeated only after the kill. |
+
+Not tried: a starved follower that serves a hot shard's queries.

@@ -16,3 +16,7 @@ Dropping such an edge from the grant would have needed no field. But one that is
 **Cost.** Three bytes in those grants. An edge that has been cut from the leader for 8 s, and then pauses for 1 s during its handover, now counts as silent for 8 s, so its bodies can be sent again.
 
 **On real processes.** On 5 cores of a busy 32-core machine, reads failed until 11.5 s into the pause with 0.10.0 (one run), and now until the seventh second (two runs).
+
+## Independent test
+
+A model that wrote none of the fix paused three successive owners for 6 s each, during a bulk write. No sampled body was sent twice, so none was given up early. Edges of 0.10.0 served under a new leader, with owners paused for 9 s. Three holders were not paused at once.
