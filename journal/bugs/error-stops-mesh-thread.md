@@ -12,3 +12,8 @@ An error on an HTTP connection still ends no process, since clients could otherw
 **Test.** `FatalErrorTest`.
 
 **Cost.** A restart, also where the interrupted step would have done no harm. Stalled connections may still take all direct memory, and errors inside the futures of other executors are not reported.
+
+## Independent test
+
+A model that wrote none of the fix looked for input that now halts a node, and found none. It sent about 2,900 requests with repetitive paths of up to 16,000 characters, request fields of 30 KB, an application's fields of 60 KB, and JSON nested 200,000 deep.
+It also read collections of deeply nested values and PostgreSQL rows, and let 3,000 reads wait for one page. It did not exhaust direct memory.

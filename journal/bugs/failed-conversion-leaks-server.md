@@ -11,3 +11,7 @@
 **Tests.** In `SingleCopyConversionTest`: `failedStartOfTheServerLeavesNoThreadsOrFiles` and `portInUseRefusesTheConversionUntilItIsFree`.
 
 **Cost.** None.
+
+## Independent test
+
+A model that wrote none of the fix repeated the original case. After each of three refused commands, the origin had 52 threads and about 278 MiB. It tried no disk fault during the cleanup.

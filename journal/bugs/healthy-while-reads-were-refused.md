@@ -22,3 +22,6 @@ A model that wrote none of the fix asked each node of a cluster of 0.10.0 and th
 
 **Watches.** With a watch of a withheld row as the only client, status stayed Healthy. Counting `stale` events would not do: a watch sends one, however long it is refused, and a fresh one may send nothing. Each heartbeat therefore counts as a read, in the status only.
 A watch that is stale only between two heartbeats, or because its own output is backed up, counts as served. The test is `WatchLoopTest.statusCountsTheHeartbeatsOfFreshAndRefusedWatches`. It costs one addition for each group of watches and heartbeat.
+
+A second model checked that count. Watches of an absent key, of a key under constant writes, and with an old or future version left status Healthy.
+By the code, fresh watches also raise the number of refusals that is Failing: beside 1,000 of them, about 100 refused reads in 5 s are only Degraded.

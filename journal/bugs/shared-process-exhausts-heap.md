@@ -14,3 +14,14 @@
 
 **Still open.** The fractions add up to more than 1, which `HeapSizeTest.allSharesTogetherFitTheHeap` shows as an expected failure. Lowering them lowers documented limits, and has not been tried.
 The connection limit, the mesh's send buffers and the admin port are not divided. An origin's fractions and the process's JWT cache are not in the table.
+
+## Independent test
+
+A model that wrote none of the fix compared 16 edges in one process with 0.10.0. Pages of up to 1.9 MB, the largest value and a watch of 2 MB were served as before. The cost showed as follows:
+
+| Heap | Served or stored by 0.10.0, and no longer |
+| --- | --- |
+| The default of `cluster up`, 2,944 MiB | A snapshot of 16 values of 1 MB gets 503; one of 8 is served. |
+| 500 MiB | A snapshot of 3 such values gets 503, and their watch stays stale. A page of 3 MB is fetched for each read. |
+
+With the default heap, each of the 16 edges also warns that `pages.cache_size` is limited to 61 MiB.

@@ -12,3 +12,8 @@ Large watches leave a quarter to small ones.
 **Tests.** In `WatchLoopTest`: `distinctKeyListsAreRefusedBeyondTheBudgetUntilAWatchEnds`, `openWatchesLeaveTheBodyBudgetToOtherRequests` and `longHeadsCountAgainstTheWatchBudgetUntilTheirWatchEnds`.
 
 **Cost.** A heap of 256 MiB admits about 50 different watches of 4,096 keys. One client can still take the whole budget.
+
+## Independent test
+
+A model that wrote none of the fix found no leak. An edge admitted 123 large watches before and after 4,000 short HTTP/1.1 connections, and likewise 2,000 HTTP/2 streams. Those had resets, pipelining, long heads, and old, future and malformed `Last-Event-ID`s.
+With the budget full, a value of 500 KB was served. Both clients reported a refused watch as stale, and got a snapshot once others had closed. The documented script was only read: it reconnects after an error.
