@@ -572,6 +572,19 @@ class OriginNodeTest {
   }
 
   @Test
+  void ticksCountTheDowntimeOfAFailover() {
+    assertThat(measureFailoverTicks(0, 5_000)).isGreaterThanOrEqualTo(5_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No follower has learned of the step, so the successor begins at the stored ceiling",
+      withExceptions = AssertionError.class)
+  void ticksCountTheDowntimeOfAFailoverRightAfterAClockStep() {
+    assertThat(measureFailoverTicks(60_000, 5_000)).isGreaterThanOrEqualTo(5_000);
+  }
+
+  @Test
   void missingEpochsWithoutWritesAreNoRollback() {
     write(0);
     MemoryStore backup = storages[0].store.createCopy();
@@ -965,6 +978,31 @@ class OriginNodeTest {
     advanceMillis(1_000);
 
     assertThat(write(1, lost)).isInstanceOf(Refused.class);
+  }
+
+  /**
+   * Returns the ticks between the writes before and after a failover. The leader's clock is {@code
+   * stepMillis} ahead of the last tick that it reported to its successor.
+   */
+  private long measureFailoverTicks(int stepMillis, int downtimeMillis) {
+    isPartitioned = true;
+    isRefusing = true;
+    MemoryStore store = storages[0].store;
+    OriginNode follower = nodes[0];
+    var report = new OriginMessage.TickReport(nowNanos, 0, follower.getClockTick(nowNanos), 0);
+    follower.stopLeading();
+    follower.onMessage(new Peer("leader", Role.ORIGIN, "r", OTHER_REPLICA, 1), report, nowNanos);
+    // Passes the stored ceiling, to which the start below would otherwise jump.
+    advanceMillis(1_000);
+    // The follower has already jumped to the ticks of shard 1, which are 60 s ahead.
+    restartWithClockOffset(store, 60_000 + stepMillis);
+    long tickBefore = ((Written) write(0)).version().tick();
+
+    nodes[0] = follower;
+    advanceMillis(downtimeMillis);
+    follower.startLeading(storages[0], StampAuthority.SINGLE_COPY);
+    advanceMillis(200);
+    return ((Written) write(0)).version().tick() - tickBefore;
   }
 
   private void setDirectoryKind(String kind) {

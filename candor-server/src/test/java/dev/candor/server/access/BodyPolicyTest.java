@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BodyPolicyTest {
   private final NodeConfig config =
@@ -132,6 +133,14 @@ class BodyPolicyTest {
     String settings =
         "shards: ['jdbc:postgresql://b/db'], system_identifiers: {0: %d}".formatted(systemId);
     assertThat(isUserRowPermitted(access, settings)).isEqualTo(isPermitted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without system_identifiers, the edge's file is the same as after a failover to b",
+      withExceptions = AssertionError.class)
+  void tableOfAnUnnamedSystemOpensNoRow() {
+    assertThat(isUserRowPermitted("public", "shards: ['jdbc:postgresql://b/db']")).isFalse();
   }
 
   /**
