@@ -26,3 +26,5 @@ The 24 watches above still get no `stale`, with 2 and with 16 loops. The last co
 **Tests.** `WatchLoopTest.largeWatchesReadConcurrentlyUpToTheLimitOfTheEdge`, `LargeReadBudgetTest`, `ReadLoopTest.readsOfWatchesLeaveTheBudgetToOtherMisses`.
 
 **Cost.** An edge reads 12 of the largest watches at a time. 0.10.0 read 8 a loop and 16 an edge, and refused the rest. More than 12 that change together can go stale on a long path.
+
+**Independent test.** A model that wrote none of `LargeReadBudget` reran its case: 8 watches of 4,096 keys and 30 of 1,000, at 300 ms, and a small watch beside a paused shard. None went stale.

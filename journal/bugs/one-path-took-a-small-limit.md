@@ -11,3 +11,5 @@
 **Test.** `RequestLimiterTest.onePathGetsAtMostSevenEighthsOfASmallLimit`.
 
 **Cost.** Unless the limit is a multiple of 8, a lone busy path gets one permit fewer. With a limit of 2, it gets one.
+
+**Independent test.** A model that wrote none of the fix sent 100 misses of one path from eight threads under a limit of 2, and all were served. It did not stall a path.

@@ -11,3 +11,5 @@ Found by a model that tested the fix of [failed reloads](failed-reload-left-a-ro
 **Test.** `PendingReloadIT.pendingRouteEndsADownload` and `AccessControlTest.refusesAPageWhosePendingRouteHasNoUpstream`.
 
 **Cost.** One more volatile read for a page request outside the direct hit path.
+
+**Independent test.** A model that wrote none of the fix checked pages on a real edge. A pending reload with the same routes refused nothing. One that removed an upstream refused only that route's pages, until the file was corrected. It did not repeat the downloads.

@@ -11,3 +11,5 @@
 **Test.** `OriginNodeTest.replacedDirectoryWaitsForASeedThatRefusesConnections`.
 
 **Cost.** A restored, adopted or copied directory waits until its seeds have started, or until `accept-loss`.
+
+**Independent test.** A model that wrote none of the fix followed the manual's restore on three replicas, also with a stopped seed. A single copy waited for a stopped seed, named it, and served after its start or after `accept-loss`. With no extra step, `candor cluster up` started a directory of 0.10.0, a restored one, and a copy with another boot ID, both for one single copy and for two shards of three replicas.

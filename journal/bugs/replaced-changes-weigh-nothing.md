@@ -17,3 +17,5 @@
 **Tests.** In `PostgresCostIT`, `repeatedUpdatesOfOneToastRowCountTheirBodies` and `updateOfInsertedMembersCountsTheirNewSortKeys` failed before the fix. `WeighedChangesTest` guards the TRUNCATE's number of weighings; it tests the new class, so it never ran against the old code.
 
 **Cost.** One more read of the store for each repeated change of a member. The first two transactions are now large, and refuse their own table for about 4 s and 1 s. So is one that replaces more than eight times `transaction_buffer`: by default, about 500,000 updates of one small row.
+
+**Independent test.** A model that wrote none of the fix reran the three transactions. The first two refused no other table. The TRUNCATE still did in two of three runs on shared cores, for 0.7 and 0.8 s, and not in one run without collections. So that case is narrowed, not ended.

@@ -15,3 +15,5 @@ Found by a full test run, after changes that moved the simulator's schedule.
 So edges now prove a real skew more often. The likely reason is that the margin of 2 ms makes them try more boundaries; that was not traced.
 
 **Fix.** The case of 20 ms is split. Without dependencies, `unprovableSkewRefusesNoSnapshot` allows no refusal, with the former seed and two others that had refusals. With them, it joins the cases of partly detected skew. The case of 5 ms is unchanged.
+
+**Independent test.** A model that wrote none of the change read it. Every check of wrong answers remains. The check of availability is weaker: at 20 ms with dependencies, it now limits the served count instead of allowing no refusal. The manual permits `clock_skew` there, but the rise of refusals since 0.10.0 is still unexplained.

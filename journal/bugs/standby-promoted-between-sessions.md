@@ -27,3 +27,9 @@ A model that wrote none of the fix ran it on real processes with PostgreSQL 16.1
 | The origin was paused for 1.1 s and kept its session. Reads were stale, with a Healthy status | Only a session's first poll counted slots | Each poll after a gap of over 1 s does, from the LSN of the previous one. That costs one more query a second | The same |
 
 A store of 0.10.0 knows no slots. If an ignored standby advances its slot and stops while the only origin is being upgraded, the shard is refused until that standby returns or the slot's name is ignored.
+
+A second model, which wrote none of those fixes, reran their cases. The shard was refused after a snapshot, and after a pause of 1.7 s. Six failovers without loss, an upgrade, and a role that is no superuser needed no operator.
+Two cases still gave stale reads with a Healthy status. They are known issues, and have no test of their own:
+
+- The standby was promoted before it had reported a position. Its slot then has no `restart_lsn`, like one that was never used.
+- It was built and promoted within a pause of 0.67 s, which is no gap in the polls. This was seen once, and its slot may have lacked a position too.
