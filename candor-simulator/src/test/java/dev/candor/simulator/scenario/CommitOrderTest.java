@@ -115,6 +115,16 @@ class CommitOrderTest {
     assertThat(refusedCount).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "Dependencies that contradict the clocks make an edge refuse (journal/bugs/skew-test-passed-by-its-seed.md)",
+      withExceptions = AssertionError.class)
+  void unmeasuredSkewBesideDependenciesRefusesNoSnapshot() {
+    runWorkload(9, 1, 30, 20, 0);
+    assertThat(refusedCount).isZero();
+  }
+
   /** Only a declared dependency can prove so small a skew, and then the edge must refuse. */
   @ParameterizedTest
   @ValueSource(longs = {8, 9, 13})
