@@ -1,8 +1,8 @@
 package dev.candor.cli.node;
 
 import dev.candor.core.cache.HeapShare;
-import dev.candor.core.cache.HeapSize;
 import dev.candor.core.node.Role;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
@@ -49,7 +49,7 @@ public final class EdgeCommand implements Callable<Integer> {
     ConfigLoader loader = options.createLoader(Role.EDGE);
 
     if (!loader.isSet("edge.cache_size")) {
-      long cacheBytes = HeapSize.getProcessHeap(count).getShareBytes(HeapShare.CACHED_ENTRIES);
+      long cacheBytes = ProcessHeap.getSize(count).getShareBytes(HeapShare.CACHED_ENTRIES);
       loader.set("edge.cache_size", Long.toString(cacheBytes), "the default");
     }
     NodeConfig first = options.loadConfig(loader);

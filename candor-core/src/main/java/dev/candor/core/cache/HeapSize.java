@@ -14,11 +14,6 @@ public record HeapSize(long bytes, int nodeCount) {
     this(bytes, 1);
   }
 
-  /** Returns this JVM's maximum heap. */
-  public static HeapSize getProcessHeap(int nodeCount) {
-    return new HeapSize(Runtime.getRuntime().maxMemory(), nodeCount);
-  }
-
   /** Returns one node's limit for {@code share}. */
   public long getShareBytes(HeapShare share) {
     long processBytes = bytes / share.divisor;

@@ -4,6 +4,7 @@ import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
@@ -99,7 +100,7 @@ public final class NodeHost implements AutoCloseable {
     ResourceStack resources = new ResourceStack();
     try {
       NodeHost host =
-          new NodeHost(configs.getFirst(), HeapSize.getProcessHeap(configs.size()), resources);
+          new NodeHost(configs.getFirst(), ProcessHeap.getSize(configs.size()), resources);
       host.createNodes(configs, factory, shapers);
       return host;
     } catch (IOException | RuntimeException e) {

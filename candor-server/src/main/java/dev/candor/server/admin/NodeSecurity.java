@@ -2,6 +2,7 @@ package dev.candor.server.admin;
 
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.node.Role;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
@@ -35,7 +36,7 @@ public final class NodeSecurity implements AutoCloseable {
    * @throws ConfigException if the node would be unprotected or unreachable
    */
   public NodeSecurity(NodeConfig config) throws IOException {
-    this(config, HeapSize.getProcessHeap(1));
+    this(config, ProcessHeap.getSize(1));
   }
 
   NodeSecurity(NodeConfig config, HeapSize heap) throws IOException {

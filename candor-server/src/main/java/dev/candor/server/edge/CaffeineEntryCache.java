@@ -7,6 +7,7 @@ import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.http.CompressedValues;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -53,7 +54,7 @@ public final class CaffeineEntryCache implements EntryCache {
 
   /** Creates a cache whose entries may take the whole capacity. */
   public CaffeineEntryCache(long capacityBytes) {
-    this(capacityBytes, capacityBytes, HeapSize.getProcessHeap(1));
+    this(capacityBytes, capacityBytes, ProcessHeap.getSize(1));
   }
 
   /** Creates a cache whose entries take at most their share of {@code heap}. */

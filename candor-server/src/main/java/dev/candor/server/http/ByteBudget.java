@@ -1,6 +1,7 @@
 package dev.candor.server.http;
 
 import dev.candor.core.cache.HeapSize;
+import dev.candor.server.ProcessHeap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +13,7 @@ final class ByteBudget {
   /** A collector may give an array of this size whole regions, which can double its cost. */
   private static final int HUMONGOUS_BYTES = 500 << 10;
 
-  private static final HeapSize HEAP = HeapSize.getProcessHeap(1);
+  private static final HeapSize HEAP = ProcessHeap.getSize(1);
 
   private final long maxBytes;
   private final AtomicLong reservedBytes = new AtomicLong();

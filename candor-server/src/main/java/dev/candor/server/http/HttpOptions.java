@@ -3,6 +3,7 @@ package dev.candor.server.http;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.HttpConfig;
 import io.netty.buffer.ByteBufAllocator;
@@ -55,7 +56,7 @@ public record HttpOptions(
 
   /** Returns cleartext options for the only node of a process. */
   public static HttpOptions create(HttpConfig config) {
-    return create(config, HeapSize.getProcessHeap(1));
+    return create(config, ProcessHeap.getSize(1));
   }
 
   /** Returns cleartext options that fit {@code heap}, whose size also bounds direct memory. */

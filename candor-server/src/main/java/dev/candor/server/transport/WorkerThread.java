@@ -11,6 +11,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.log.FatalErrors;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class WorkerThread {
 
   /** Likewise their bytes. With one more message, they fit a connection's send buffer. */
   private static final long MAX_UNSENT_BYTES =
-      Math.min(8 << 20, HeapSize.getProcessHeap(1).bytes() / 64);
+      Math.min(8 << 20, ProcessHeap.getSize(1).bytes() / 64);
 
   private static final long REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -2,7 +2,6 @@ package dev.candor.server.transport;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.candor.core.cache.HeapSize;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.edge.EdgeStream;
@@ -15,6 +14,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.edge.CaffeineEntryCache;
 import io.netty.channel.EventLoop;
@@ -63,7 +63,7 @@ final class TestNode implements StateMachine {
     transport.registerMetrics(registry);
     key = transport.deriveSessions(members::get, _ -> {});
     if (controlLoop != null) {
-      transport.splitThreads(createIdleStream(settings), controlLoop, HeapSize.getProcessHeap(1));
+      transport.splitThreads(createIdleStream(settings), controlLoop, ProcessHeap.getSize(1));
     }
     beforeStart.accept(transport);
     transport.start(this);
