@@ -5,7 +5,7 @@ import dev.candor.core.node.Address;
 import dev.candor.server.admin.NodeHost;
 import dev.candor.server.admin.NodeRuntime;
 import dev.candor.server.config.NodeConfig;
-import dev.candor.server.log.StandardError;
+import dev.candor.server.output.StandardError;
 import dev.candor.server.status.NodeReport;
 import dev.candor.server.transport.LinkShaper;
 import java.io.BufferedReader;

@@ -1,6 +1,6 @@
 package dev.candor.cli.support;
 
-import dev.candor.server.log.StandardError;
+import dev.candor.server.output.StandardError;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 

@@ -3,7 +3,7 @@ package dev.candor.server.admin;
 import static dev.candor.server.metrics.Meters.registerGauge;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.candor.server.log.StandardError;
+import dev.candor.server.output.StandardError;
 import dev.candor.server.status.Release;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Info;

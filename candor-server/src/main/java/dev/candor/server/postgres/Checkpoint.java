@@ -7,7 +7,7 @@ import dev.candor.core.wire.WireWriter;
 import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.sql.SourceException;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -15,7 +15,7 @@ import dev.candor.server.postgres.catalog.UnconfirmedDdl;
 import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;

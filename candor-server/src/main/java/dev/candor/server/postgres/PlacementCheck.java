@@ -9,7 +9,7 @@ import dev.candor.server.postgres.sql.CopyLocks;
 import dev.candor.server.postgres.sql.Database;
 import dev.candor.server.postgres.sql.Finding;
 import dev.candor.server.postgres.sql.SqlConnection;
-import dev.candor.server.postgres.wal.Tuple;
+import dev.candor.server.postgres.sql.Tuple;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;

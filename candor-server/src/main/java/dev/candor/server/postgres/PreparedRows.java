@@ -6,7 +6,7 @@ import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.rows.ChangeSink;
 import dev.candor.server.postgres.rows.RowMapper;
 import dev.candor.server.postgres.sql.SourceException;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import dev.candor.server.postgres.wal.WalReader;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package dev.candor.server.postgres;
 
 import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.sql.SourceException;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

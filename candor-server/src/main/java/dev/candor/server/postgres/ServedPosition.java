@@ -2,7 +2,7 @@ package dev.candor.server.postgres;
 
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,7 +13,7 @@ import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.origin.WriteResult;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.postgres.sql.SourceException;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

@@ -14,7 +14,7 @@ import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.failover.Members;
 import dev.candor.server.postgres.rows.ChangeSink;
 import dev.candor.server.postgres.sql.DataError;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.IgnoredMessage;
 import dev.candor.core.wire.Message;
-import dev.candor.server.log.FatalErrors;
+import dev.candor.server.output.FatalErrors;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.concurrent.Future;

@@ -17,7 +17,7 @@ import dev.candor.core.node.Topology;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.core.wire.WireWriter;
-import dev.candor.server.log.FatalErrors;
+import dev.candor.server.output.FatalErrors;
 import dev.candor.server.security.Credentials;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

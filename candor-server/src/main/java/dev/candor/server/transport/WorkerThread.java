@@ -12,7 +12,7 @@ import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.server.ProcessHeap;
-import dev.candor.server.log.FatalErrors;
+import dev.candor.server.output.FatalErrors;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -7,7 +7,7 @@ import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.postgres.failover.Members;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -20,7 +20,7 @@ import dev.candor.core.origin.StoreView;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import dev.candor.server.postgres.failover.Members;
-import dev.candor.server.postgres.wal.WalMessage;
+import dev.candor.server.postgres.sql.WalMessage;
 import dev.candor.server.store.CommitLog;
 import java.util.ArrayDeque;
 import java.util.List;

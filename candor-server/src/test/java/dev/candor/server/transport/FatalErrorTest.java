@@ -3,7 +3,7 @@ package dev.candor.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.core.lease.LeaseClock;
-import dev.candor.server.log.FatalErrors;
+import dev.candor.server.output.FatalErrors;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -2,8 +2,8 @@ package dev.candor.server.postgres.catalog;
 
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.sql.WalMessage;
 import dev.candor.server.postgres.sql.XidSnapshot;
-import dev.candor.server.postgres.wal.WalMessage;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;

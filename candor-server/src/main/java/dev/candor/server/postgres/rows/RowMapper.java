@@ -9,7 +9,7 @@ import dev.candor.server.postgres.catalog.JsonFormat;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.sql.RowEncoding;
-import dev.candor.server.postgres.wal.Tuple;
+import dev.candor.server.postgres.sql.Tuple;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;

@@ -4,7 +4,7 @@ import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import dev.candor.server.postgres.sql.DataError;
 import dev.candor.server.postgres.sql.SourceException;
-import dev.candor.server.postgres.wal.Tuple;
+import dev.candor.server.postgres.sql.Tuple;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,5 @@
 package dev.candor.server.postgres.sql;
 
-import dev.candor.server.postgres.wal.Tuple;
-import dev.candor.server.postgres.wal.WalDecoder;
-import dev.candor.server.postgres.wal.WalMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

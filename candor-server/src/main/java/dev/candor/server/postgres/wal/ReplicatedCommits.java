@@ -1,6 +1,7 @@
 package dev.candor.server.postgres.wal;
 
 import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

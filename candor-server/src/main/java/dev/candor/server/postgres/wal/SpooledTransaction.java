@@ -3,6 +3,8 @@ package dev.candor.server.postgres.wal;
 import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.sql.RowEncoding;
 import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.sql.WalDecoder;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

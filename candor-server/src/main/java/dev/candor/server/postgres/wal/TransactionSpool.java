@@ -1,6 +1,7 @@
 package dev.candor.server.postgres.wal;
 
 import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.sql.WalDecoder;
 import dev.candor.server.postgres.sql.XidSnapshot;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;

@@ -3,6 +3,8 @@ package dev.candor.server.postgres.wal;
 import dev.candor.server.postgres.sql.RowEncoding;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
+import dev.candor.server.postgres.sql.WalDecoder;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

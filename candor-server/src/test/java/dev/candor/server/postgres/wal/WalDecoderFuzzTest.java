@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.candor.server.postgres.sql.RowEncoding;
 import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.WalDecoder;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Objects;

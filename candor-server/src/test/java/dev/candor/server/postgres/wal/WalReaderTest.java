@@ -3,6 +3,7 @@ package dev.candor.server.postgres.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.server.postgres.sql.RowEncoding;
+import dev.candor.server.postgres.sql.WalMessage;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

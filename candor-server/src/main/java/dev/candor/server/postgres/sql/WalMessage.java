@@ -1,4 +1,4 @@
-package dev.candor.server.postgres.wal;
+package dev.candor.server.postgres.sql;
 
 import java.nio.ByteBuffer;
 import java.util.List;

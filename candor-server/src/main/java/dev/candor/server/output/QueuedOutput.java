@@ -1,4 +1,4 @@
-package dev.candor.server.log;
+package dev.candor.server.output;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * Passes lines to a stream on a thread of its own, so that no writer waits for that stream. A full
  * queue drops its oldest lines, because the last ones explain an exit. Thread-safe.
  */
-final class QueuedOutput extends OutputStream {
+public final class QueuedOutput extends OutputStream {
   private static final int LINE_OVERHEAD_BYTES = 32;
 
   /** A longer line is queued in parts. */
@@ -35,7 +35,7 @@ final class QueuedOutput extends OutputStream {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  static QueuedOutput start(OutputStream target, int maxQueuedBytes) {
+  public static QueuedOutput start(OutputStream target, int maxQueuedBytes) {
     QueuedOutput output = new QueuedOutput(target, maxQueuedBytes);
     Thread.ofPlatform().daemon().name("stderr-writer").start(output::writeLines);
     return output;
@@ -59,12 +59,12 @@ final class QueuedOutput extends OutputStream {
     partialLine.write(bytes, start, offset + length - start);
   }
 
-  synchronized long getDroppedCount() {
+  public synchronized long getDroppedCount() {
     return droppedCount;
   }
 
   /** Returns whether the stream has taken everything within {@code timeout}. */
-  synchronized boolean awaitWritten(Duration timeout) throws InterruptedException {
+  public synchronized boolean awaitWritten(Duration timeout) throws InterruptedException {
     if (partialLine.size() > 0) {
       enqueuePartialLine();
     }

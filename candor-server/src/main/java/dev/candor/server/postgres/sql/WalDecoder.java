@@ -1,7 +1,5 @@
-package dev.candor.server.postgres.wal;
+package dev.candor.server.postgres.sql;
 
-import dev.candor.server.postgres.sql.RowEncoding;
-import dev.candor.server.postgres.sql.SourceException;
 import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -35,21 +33,21 @@ public final class WalDecoder {
     return new WalDecoder(input, encoding).readRelation();
   }
 
-  static boolean isRelation(ByteBuffer input) {
+  public static boolean isRelation(ByteBuffer input) {
     return input.get(input.position()) == 'R';
   }
 
-  static boolean isRowChange(ByteBuffer input) {
+  public static boolean isRowChange(ByteBuffer input) {
     byte type = input.get(input.position());
     return type == 'I' || type == 'U' || type == 'D';
   }
 
   /** {@code input} must have a row change. */
-  static long getRelationOid(ByteBuffer input) {
+  public static long getRelationOid(ByteBuffer input) {
     return Integer.toUnsignedLong(input.getInt(input.position() + 1));
   }
 
-  static boolean isStreamStop(ByteBuffer input) {
+  public static boolean isStreamStop(ByteBuffer input) {
     return input.get(0) == 'E';
   }
 
@@ -57,7 +55,7 @@ public final class WalDecoder {
    * Converts a message of a streamed block to its ordinary form, in place, and returns its
    * transaction ID. An Origin message has none, and yields {@code blockXid}.
    */
-  static int removeXid(ByteBuffer input, int blockXid) {
+  public static int removeXid(ByteBuffer input, int blockXid) {
     byte type = input.get(0);
     if (type == 'O') {
       return blockXid;

@@ -1,4 +1,4 @@
-package dev.candor.server.log;
+package dev.candor.server.output;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

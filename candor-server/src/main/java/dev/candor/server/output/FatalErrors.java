@@ -1,4 +1,4 @@
-package dev.candor.server.log;
+package dev.candor.server.output;
 
 /**
  * Ends a node process after an {@link Error}, which can interrupt any update of the node's state.

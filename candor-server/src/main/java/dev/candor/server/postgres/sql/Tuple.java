@@ -1,6 +1,5 @@
-package dev.candor.server.postgres.wal;
+package dev.candor.server.postgres.sql;
 
-import dev.candor.server.postgres.sql.RowEncoding;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
