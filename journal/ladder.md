@@ -233,3 +233,8 @@ The host withheld CPU time unevenly: 28, 1,176 and 899 core-seconds in the runs 
 | Steps with refusals that violate convergence, of 12 | 10 | 9 | 0 |
 
 No other promise was violated. The median read is slower, which fits batched polling. An edge's CPU time hardly fell, although a read's did in isolation ([read loops](read-loops.md)). That gap has not been profiled.
+
+## One region and four replicated shards, profiled
+
+A storm fills the hosts at both ends, and 0.11.0 changed the fill path's controllers and the write path without a timing. **Where does a storm's CPU time go on separate machines, at an edge host and at a replicated origin host, and do cheaper storms then pass at 191 edges a host?**
+One machine shows neither the packets' cost nor the hypervisor's. Two small fleets run side by side: the region of the first step, and three origin hosts with four shards of three replicas, which feed 30 regions of two edges. The latter have the load of three of Rosk's 45 origin hosts.
