@@ -294,9 +294,6 @@ class OpenPageBugsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Connections have no share for each client",
-      withExceptions = AssertionError.class)
   void watchesOfOneClientLeaveAConnectionForAnother() throws Exception {
     edge = resources.push(SeparateEdge.start(cluster, "http: {max_connections: 16}"));
     for (int index = 0; index < 16; index++) {

@@ -8,33 +8,21 @@ import org.agrona.collections.Object2IntHashMap;
  */
 public final class EntryBudget {
   private final HeapSize heap;
-  private final long maxBytes;
+  private final MemoryBudget budget;
   private final Object2IntHashMap<Entry> referenceCounts = new Object2IntHashMap<>(0);
-  private long byteCount;
 
-  public EntryBudget(HeapSize heap, long maxBytes) {
+  public EntryBudget(HeapSize heap, MemoryBudget budget) {
     this.heap = heap;
-    this.maxBytes = maxBytes;
+    this.budget = budget;
   }
 
-  public boolean isExceeded() {
-    return byteCount > maxBytes;
-  }
-
-  /** Counts {@code entry} until a matching {@link #releaseEntry}, also beyond the limit. */
-  public void retainEntry(Entry entry) {
-    if (referenceCounts.put(entry, referenceCounts.getValue(entry) + 1) == 0) {
-      byteCount += heap.getWeight(entry);
-    }
-  }
-
-  /** Retains {@code entry} and returns true, unless that exceeds the limit. */
+  /** Counts {@code entry} until a matching {@link #releaseEntry}, unless that exceeds the limit. */
   public boolean tryRetainEntry(Entry entry) {
-    retainEntry(entry);
-    if (isExceeded()) {
-      releaseEntry(entry);
+    int referenceCount = referenceCounts.getValue(entry);
+    if (referenceCount == 0 && !budget.tryReserve(heap.getWeight(entry))) {
       return false;
     }
+    referenceCounts.put(entry, referenceCount + 1);
     return true;
   }
 
@@ -43,7 +31,7 @@ public final class EntryBudget {
     if (referenceCount > 1) {
       referenceCounts.put(entry, referenceCount - 1);
     } else {
-      byteCount -= heap.getWeight(entry);
+      budget.release(heap.getWeight(entry));
     }
   }
 }

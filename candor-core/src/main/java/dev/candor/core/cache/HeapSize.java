@@ -14,10 +14,15 @@ public record HeapSize(long bytes, int nodeCount) {
     this(bytes, 1);
   }
 
-  /** Returns one node's limit for {@code share}. */
+  /** Returns one node's limit for {@code share}, including what it may borrow. */
   public long getShareBytes(HeapShare share) {
-    long processBytes = bytes / share.divisor;
+    long processBytes = Math.round(bytes / share.maxDivisor);
     return Math.max(processBytes / nodeCount, Math.min(processBytes, MIN_DIVIDED_SHARE_BYTES));
+  }
+
+  /** Returns what one node has for {@code share}, whatever its other holders take. */
+  public long getReservedBytes(HeapShare share) {
+    return Math.round(bytes / share.reservedDivisor) / nodeCount;
   }
 
   /**

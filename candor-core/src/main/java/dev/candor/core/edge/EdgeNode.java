@@ -116,7 +116,7 @@ public final class EdgeNode implements StateMachine {
             fills.getStore(),
             hitPath,
             fills.getFetcher(),
-            settings.maxSnapshotBytes());
+            settings.snapshotBudgets().get());
     loops =
         new ReadLoops(
             new LoopContext(

@@ -2,6 +2,7 @@ package dev.candor.core.edge;
 
 import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Topology;
@@ -54,7 +55,7 @@ final class ReadScheduler {
       EntryStore store,
       HitPath hitPath,
       Fetcher fetcher,
-      long maxSnapshotBytes) {
+      MemoryBudget snapshotBudget) {
     budget = new ShardBudget(topology.shardCount(), MAX_WAITING_KEY_COUNT);
     context =
         new PendingRead.Context(
@@ -64,7 +65,7 @@ final class ReadScheduler {
             hitPath,
             fetcher,
             fetchedReads::add,
-            new EntryBudget(store.getHeapSize(), maxSnapshotBytes));
+            new EntryBudget(store.getHeapSize(), snapshotBudget));
   }
 
   int getWaitingCount() {

@@ -1,5 +1,6 @@
 package dev.candor.core.loop;
 
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.ShardReader.StoredVersion;
@@ -19,6 +20,9 @@ final class PendingInstalls {
   /** Beyond this, a version answers its reads without being cached. */
   private static final int MAX_QUEUED_COUNT = 16_384;
 
+  /** A version fits one datagram. */
+  private static final int MAX_INSTALL_BYTES = 1_536;
+
   /** A version of the history of {@code chain}. */
   static final class Install {
     final String key;
@@ -34,6 +38,7 @@ final class PendingInstalls {
   }
 
   private final LoopContext context;
+  private final long maxQueuedCount;
   private final Queue<Install> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
 
@@ -43,11 +48,13 @@ final class PendingInstalls {
 
   PendingInstalls(LoopContext context) {
     this.context = context;
+    long maxBytes = context.cache().getHeapSize().getReservedBytes(HeapShare.PENDING_INSTALLS);
+    maxQueuedCount = Math.min(MAX_QUEUED_COUNT, maxBytes / MAX_INSTALL_BYTES);
   }
 
   /** Thread-safe. */
   void add(String key, EpochChain chain, StoredVersion stored) {
-    if (queuedCount.get() < MAX_QUEUED_COUNT) {
+    if (queuedCount.get() < maxQueuedCount) {
       queuedCount.incrementAndGet();
       Install install = new Install(key, chain, stored);
       table.setRelease(getIndex(key), install);

@@ -98,7 +98,7 @@ public final class OriginNode implements StateMachine {
             network,
             shard -> topology.getOrigin(shard, getLeaderIndex(shard)),
             new TickClock(settings),
-            () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.keyIndexBytes()),
+            () -> new WriteIndexes(settings.shard(), random.nextLong(), settings.heap()),
             routeCollections::findAgreedDefinitions,
             this::onSealed);
     leaders = new LeaderDirectory(self.address(), context);
@@ -107,7 +107,8 @@ public final class OriginNode implements StateMachine {
     survey = new ShardSurvey(context);
     confirmation = new HistoryConfirmation(survey, startupWait, settings.minStartupWaitNanos());
     fillService =
-        new FillService(settings.shard(), network, sealedShard, sealedShard, fillObserver);
+        new FillService(
+            settings.shard(), network, sealedShard, sealedShard, fillObserver, settings.heap());
   }
 
   /** Begins an epoch on {@code storage}, which must show every commit of earlier leaders. */

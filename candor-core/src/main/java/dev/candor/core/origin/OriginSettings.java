@@ -1,6 +1,7 @@
 package dev.candor.core.origin;
 
 import dev.candor.core.broadcast.BroadcastSettings;
+import dev.candor.core.cache.HeapSize;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param tickMillis the interval between seals
  * @param wallMillisAtZero the wall-clock time at which the node's clock read zero
  * @param minStartupWaitNanos the minimum duration of the {@link StartupWait}
- * @param keyIndexBytes the limit on the heap that maps keys to their IDs
+ * @param heap gives the limits of the replica's indexes and queues
  */
 public record OriginSettings(
     int shard,
@@ -17,7 +18,7 @@ public record OriginSettings(
     int tickMillis,
     long wallMillisAtZero,
     long minStartupWaitNanos,
-    long keyIndexBytes,
+    HeapSize heap,
     BroadcastSettings broadcast) {
   public static final int DEFAULT_TICK_MILLIS = 10;
   public static final int MAX_TICK_MILLIS = 100;
@@ -35,7 +36,7 @@ public record OriginSettings(
         tickMillis,
         wallMillisAtZero,
         minStartupWaitNanos,
-        Long.MAX_VALUE,
+        HeapSize.DEFAULT,
         BroadcastSettings.DEFAULT);
   }
 

@@ -1,5 +1,8 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.cache.HeapShare;
+import dev.candor.core.cache.HeapSize;
+
 /** What the commit tasks keep on the heap. It mirrors the store, and can be rebuilt from it. */
 final class WriteIndexes {
   KeyIndex keyIndex;
@@ -8,9 +11,9 @@ final class WriteIndexes {
   /** The limit on a commit's inverse, which takes up to four times its size until it is stored. */
   final long maxInverseBytes;
 
-  WriteIndexes(int shard, long seed, long keyIndexBytes) {
-    keyIndex = new KeyIndex(seed, keyIndexBytes);
-    idempotencyLog = new IdempotencyLog(shard, keyIndexBytes / 2);
-    maxInverseBytes = Math.min(keyIndexBytes / 8, 256 << 20);
+  WriteIndexes(int shard, long seed, HeapSize heap) {
+    keyIndex = new KeyIndex(seed, heap.getShareBytes(HeapShare.KEY_INDEX));
+    idempotencyLog = new IdempotencyLog(shard, heap.getShareBytes(HeapShare.IDEMPOTENCY_KEYS));
+    maxInverseBytes = Math.min(heap.getShareBytes(HeapShare.INVERSE) / 4, 256 << 20);
   }
 }

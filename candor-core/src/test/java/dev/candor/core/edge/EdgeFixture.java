@@ -4,6 +4,7 @@ import dev.candor.client.Version;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryStore;
 import dev.candor.core.cache.MapEntryCache;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
 import dev.candor.core.causal.DeltaSink;
@@ -56,7 +57,7 @@ final class EdgeFixture {
           store,
           hitPath,
           (fetchRequest, callback, fetchNanos) -> fetches.add(new Fetch(fetchRequest, callback)),
-          EdgeSettings.LARGEST_SNAPSHOT_BYTES);
+          new MemoryBudget(EdgeSettings.LARGEST_SNAPSHOT_BYTES));
 
   EdgeFixture(int joinedShardCount) {
     for (int shard = 0; shard < 3; shard++) {

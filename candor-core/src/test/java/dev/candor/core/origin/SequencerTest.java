@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.TickRange;
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.causal.Position;
 import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.delta.Delta;
@@ -55,7 +56,7 @@ class SequencerTest {
             null,
             null,
             clock,
-            () -> new WriteIndexes(0, 1, 1 << 17),
+            () -> new WriteIndexes(0, 1, new HeapSize(1 << 20)),
             () -> routeCollections,
             (delta, _) -> deltas.add(delta));
     long epoch = deltas.size() + 1L;
@@ -632,7 +633,7 @@ class SequencerTest {
   @Test
   void refusesNewIdempotencyKeysAtTheMemoryLimit() {
     List<WriteResult> last = List.of();
-    for (int index = 0; index <= (1 << 16) / IdempotencyLog.BYTES_PER_KEY; index++) {
+    for (int index = 0; index <= (1 << 17) / IdempotencyLog.BYTES_PER_KEY; index++) {
       last = submitKeyed(new IdempotencyKey(index, index, 0), Precondition.NONE);
     }
     List<WriteResult> repeat = submitKeyed(new IdempotencyKey(0, 0, 0), Precondition.NONE);

@@ -3,6 +3,7 @@ package dev.candor.core.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.cache.MapEntryCache;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
@@ -82,6 +83,9 @@ final class RegionFixture implements ShardReader, MemberView {
   /** A read of the store fails if it has one of these keys. */
   final List<String> unreadableKeys = new ArrayList<>();
 
+  /** While not null, it receives the reads of the store, which wait until a test runs them. */
+  List<Runnable> stalledReads;
+
   private final List<Address> stoppedAddresses = new ArrayList<>();
   final FillService service;
   private final Map<String, List<Long>> writeTicks = new HashMap<>();
@@ -96,6 +100,10 @@ final class RegionFixture implements ShardReader, MemberView {
   }
 
   RegionFixture(int edgeCount, long logCapacityBytes) {
+    this(edgeCount, logCapacityBytes, HeapSize.DEFAULT);
+  }
+
+  RegionFixture(int edgeCount, long logCapacityBytes, HeapSize originHeap) {
     this.logCapacityBytes = logCapacityBytes;
     FillObserver observer =
         new FillObserver() {
@@ -114,7 +122,9 @@ final class RegionFixture implements ShardReader, MemberView {
             logEvents.addAll(Collections.nCopies(count, event));
           }
         };
-    service = new FillService(0, network.connect(ORIGIN), this, new MemoryGrantStore(), observer);
+    service =
+        new FillService(
+            0, network.connect(ORIGIN), this, new MemoryGrantStore(), observer, originHeap);
     service.setPushPolicies(key -> unpushedKeys.contains(key) ? PushPolicy.NEVER : pushPolicy);
     for (int index = 0; index < edgeCount; index++) {
       addEdge();
@@ -264,6 +274,10 @@ final class RegionFixture implements ShardReader, MemberView {
 
   @Override
   public void read(List<ShardReader.Lookup> lookups, Consumer<ShardReader.Result> callback) {
+    if (stalledReads != null) {
+      stalledReads.add(() -> read(lookups, callback));
+      return;
+    }
     // As in a node, a poll follows the callback of each read.
     isBusy = true;
     if (lookups.stream().map(ShardReader.Lookup::key).anyMatch(unreadableKeys::contains)) {

@@ -18,6 +18,8 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.candor.client.Keys;
+import dev.candor.core.cache.HeapShare;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.config.JwtConfig;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
@@ -41,7 +43,8 @@ final class JwtVerifier {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int CLAIM_OVERHEAD_BYTES = 96;
-  private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long CACHE_BYTES =
+      ProcessHeap.getSize(1).getShareBytes(HeapShare.VERIFIED_JWTS);
 
   /**
    * A verified token.

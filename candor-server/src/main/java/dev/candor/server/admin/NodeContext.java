@@ -1,5 +1,6 @@
 package dev.candor.server.admin;
 
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
@@ -36,7 +37,11 @@ public record NodeContext(
     EventLoopGroup httpLoops,
     @Nullable LinkShaper shaper,
     Supplier<@Nullable String> reloadProblem,
-    HeapSize heap) {
+    HeapPool memory) {
+  public HeapSize heap() {
+    return memory.getHeapSize();
+  }
+
   /** Returns the topology that follows the shards' announcements. */
   public Topology topology() {
     return transport.getTopology();

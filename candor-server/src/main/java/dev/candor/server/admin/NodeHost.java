@@ -1,5 +1,6 @@
 package dev.candor.server.admin;
 
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Peer;
@@ -279,7 +280,7 @@ public final class NodeHost implements AutoCloseable {
                 httpLoops,
                 shaper,
                 this::findReloadProblem,
-                heap);
+                new HeapPool(heap, config.role()));
           };
       HostedNode node = resources.push(new HostedNode(contexts, factory, security, accessLogFile));
       nodesByName.put(config.toPeer(0).name(), node);

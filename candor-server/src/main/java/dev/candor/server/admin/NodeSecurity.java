@@ -1,5 +1,7 @@
 package dev.candor.server.admin;
 
+import dev.candor.core.cache.HeapPool;
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.node.Role;
 import dev.candor.server.ProcessHeap;
@@ -7,7 +9,9 @@ import dev.candor.server.access.AccessControl;
 import dev.candor.server.config.ConfigException;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.SecurityConfig;
+import dev.candor.server.http.ConnectionLimiter;
 import dev.candor.server.http.HttpOptions;
+import dev.candor.server.http.PortBudgets;
 import dev.candor.server.security.Credentials;
 import dev.candor.server.security.HttpsCertificate;
 import java.io.IOException;
@@ -29,6 +33,10 @@ public final class NodeSecurity implements AutoCloseable {
   private final Map<String, Supplier<Instant>> expiries = new LinkedHashMap<>();
   private final HttpOptions clientOptions;
   private final HttpOptions adminOptions;
+  private final ConnectionLimiter adminConnections;
+
+  /** Null if {@code http.max_connections} gives each node a limit of its own. */
+  private final @Nullable ConnectionLimiter clientConnections;
 
   /**
    * Loads the files that {@code config} names.
@@ -57,6 +65,11 @@ public final class NodeSecurity implements AutoCloseable {
       }
       adminOptions = addTls(HttpOptions.createDefault(), credentials);
       HttpOptions plainOptions = HttpOptions.create(config.http(), heap);
+      adminConnections = new ConnectionLimiter(HttpOptions.computeAdminConnectionLimit(heap));
+      clientConnections =
+          config.http().maxConnections() > 0
+              ? null
+              : new ConnectionLimiter(plainOptions.maxConnections());
       if (config.role() == Role.ORIGIN
           && credentials != null
           && (clientCertificate != null || !config.http().tls())) {
@@ -92,6 +105,22 @@ public final class NodeSecurity implements AutoCloseable {
             Stream.ofNullable(credentials == null ? null : credentials.getProblem()),
             Stream.ofNullable(clientCertificate == null ? null : clientCertificate.getProblem()))
         .flatMap(problems -> problems);
+  }
+
+  PortBudgets createClientBudgets(HeapPool memory) {
+    return new PortBudgets(
+        clientConnections != null
+            ? clientConnections
+            : new ConnectionLimiter(clientOptions.maxConnections()),
+        memory.createBudget(HeapShare.HTTP_BODIES),
+        memory.createBudget(HeapShare.HTTP_CONCURRENCY));
+  }
+
+  PortBudgets createAdminBudgets(HeapPool memory) {
+    return new PortBudgets(
+        adminConnections,
+        memory.createBudget(HeapShare.ADMIN_BODIES),
+        memory.createBudget(HeapShare.ADMIN_CONCURRENCY));
   }
 
   HttpOptions getClientOptions() {

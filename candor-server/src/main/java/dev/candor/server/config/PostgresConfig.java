@@ -1,6 +1,8 @@
 package dev.candor.server.config;
 
 import dev.candor.client.Keys;
+import dev.candor.core.cache.HeapShare;
+import dev.candor.server.ProcessHeap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -120,10 +122,10 @@ public record PostgresConfig(
    * at most 1/8 of the heap, which holds several copies of a write while it is replicated.
    */
   public long getTransactionBufferBytes() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long shareBytes = ProcessHeap.getSize(1).getShareBytes(HeapShare.SOURCE_TRANSACTION);
     return transactionBuffer != null
-        ? Math.min(transactionBuffer.bytes(), heapBytes / 8)
-        : Math.min(16 << 20, heapBytes / 16);
+        ? Math.min(transactionBuffer.bytes(), 2 * shareBytes)
+        : Math.min(16 << 20, shareBytes);
   }
 
   public boolean isIgnored(String standbyName) {

@@ -1,11 +1,11 @@
 package dev.candor.server.http;
 
 import dev.candor.core.cache.HeapSize;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.server.ProcessHeap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A limit on the memory that all connections of a port hold for one purpose. Thread-safe. */
@@ -15,29 +15,22 @@ final class ByteBudget {
 
   private static final HeapSize HEAP = ProcessHeap.getSize(1);
 
-  private final long maxBytes;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final MemoryBudget budget;
 
   /** The number of holders of each shared array. Arrays compare by identity. */
   private final Map<Object, Integer> holderCounts = new ConcurrentHashMap<>();
 
-  ByteBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
+  ByteBudget(MemoryBudget budget) {
+    this.budget = budget;
   }
 
   boolean tryReserve(int byteCount) {
-    if (byteCount > 0 && reservedBytes.addAndGet(byteCount) > maxBytes) {
-      release(byteCount);
-      return false;
-    }
-    return true;
+    return budget.tryReserve(byteCount);
   }
 
   /** Counts bytes that cannot be refused, even beyond the limit. */
   void reserveUnconditionally(int byteCount) {
-    if (byteCount > 0) {
-      reservedBytes.addAndGet(byteCount);
-    }
+    budget.reserveUnconditionally(byteCount);
   }
 
   /** Reserves {@code array}. A large one counts once, however many responses hold it. */
@@ -77,7 +70,7 @@ final class ByteBudget {
 
   /** Reserves for an optimization, which leaves half of the budget to work that would fail. */
   boolean tryReserveOptional(int byteCount) {
-    return reservedBytes.get() < maxBytes / 2 && tryReserve(byteCount);
+    return budget.getUsedBytes() < budget.getLimitBytes() / 2 && tryReserve(byteCount);
   }
 
   /** Reserves {@code byteCount} bytes, or throws a 503 {@link ProblemException}. */
@@ -89,13 +82,12 @@ final class ByteBudget {
 
   Problem describeExhaustion() {
     return Problem.createRefusal(
-        "overloaded", "requests in progress exceed the limit of " + maxBytes + " buffered bytes");
+        "overloaded",
+        "requests in progress exceed the limit of " + budget.getLimitBytes() + " buffered bytes");
   }
 
   void release(int byteCount) {
-    if (byteCount > 0) {
-      reservedBytes.addAndGet(-byteCount);
-    }
+    budget.release(byteCount);
   }
 
   private boolean tryRetainShared(byte[] array) {

@@ -3,6 +3,7 @@ package dev.candor.server.http;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.server.DirectMemoryShare;
 import dev.candor.server.ProcessHeap;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.HttpConfig;
@@ -65,21 +66,27 @@ public record HttpOptions(
         config.maxConnections() > 0
             ? config.maxConnections()
             : computeConnectionLimit(
-                heap.bytes(),
+                DirectMemoryShare.CLIENT_CONNECTIONS.getBytes(heap.bytes()),
                 ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                     .getMaxFileDescriptorCount());
     return new HttpOptions(
         maxConnections,
-        heap.getShareBytes(HeapShare.HTTP_BUFFERS),
+        heap.getShareBytes(HeapShare.HTTP_BODIES),
         config.clientTimeout(),
         config.idleTimeout(),
         null);
   }
 
+  /** Returns the limit on the connections of all admin ports of a process with {@code heap}. */
+  public static int computeAdminConnectionLimit(HeapSize heap) {
+    long bufferBytes = DirectMemoryShare.ADMIN_CONNECTIONS.getBytes(heap.bytes());
+    return Math.clamp(bufferBytes / CONNECTION_BUFFER_BYTES, 16, 4_096);
+  }
+
   /** Leaves file descriptors for the store, the mesh and the admin port. */
-  static int computeConnectionLimit(long heapBytes, long maxFileCount) {
+  static int computeConnectionLimit(long bufferBytes, long maxFileCount) {
     long spareFileCount = maxFileCount - Math.min(maxFileCount / 2, 8_192);
-    return (int) Math.min(Math.min(65_536, spareFileCount), heapBytes / CONNECTION_BUFFER_BYTES);
+    return (int) Math.min(Math.min(65_536, spareFileCount), bufferBytes / CONNECTION_BUFFER_BYTES);
   }
 
   public HttpOptions withTls(Function<ByteBufAllocator, SslHandler> factory) {

@@ -41,17 +41,21 @@ public final class HttpServer implements AutoCloseable {
   private final Channel listener;
 
   private HttpServer(
-      EventLoopGroup loops, InetSocketAddress address, HttpOptions options, HttpHandler handler) {
-    limiter = new ConnectionLimiter(connections, options.maxConnections());
-    servingPipelines = new Pipelines(new ServerState(options), handler);
+      EventLoopGroup loops,
+      InetSocketAddress address,
+      HttpOptions options,
+      PortBudgets budgets,
+      HttpHandler handler) {
+    limiter = budgets.connections();
+    servingPipelines = new Pipelines(new ServerState(options, budgets), handler);
     Problem refusal =
         Problem.createRefusal(
             "too_many_connections",
-            "the limit of " + options.maxConnections() + " connections is reached");
+            "the limit of " + limiter.getMaxCount() + " connections is reached");
     // The first problem loads Jackson, which would otherwise stall an event loop under load.
     refusal.toResponse().release();
     refusingPipelines =
-        new Pipelines(new ServerState(options), exchange -> exchange.respond(refusal));
+        new Pipelines(new ServerState(options, budgets), exchange -> exchange.respond(refusal));
     refusingPipelines.server().startDraining();
     ServerBootstrap bootstrap =
         new ServerBootstrap().group(loops).channel(EventLoops.getServerChannelClass());
@@ -94,7 +98,19 @@ public final class HttpServer implements AutoCloseable {
    */
   public static HttpServer start(
       EventLoopGroup loops, InetSocketAddress address, HttpOptions options, HttpHandler handler) {
-    return new HttpServer(loops, address, options, handler);
+    return start(loops, address, options, PortBudgets.create(options), handler);
+  }
+
+  /**
+   * Like the other {@code start}, with {@code budgets} in place of the sizes in {@code options}.
+   */
+  public static HttpServer start(
+      EventLoopGroup loops,
+      InetSocketAddress address,
+      HttpOptions options,
+      PortBudgets budgets,
+      HttpHandler handler) {
+    return new HttpServer(loops, address, options, budgets, handler);
   }
 
   public InetSocketAddress getAddress() {
@@ -131,15 +147,15 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     closeListener();
     for (ChannelGroup group : List.of(connections, refusedConnections)) {
-      for (Channel channel : group) {
-        // Closing from the first handler bypasses the graceful shutdown of TLS and HTTP/2.
-        ChannelHandlerContext first = channel.pipeline().firstContext();
-        if (first != null) {
-          var _ = first.close();
-        }
-      }
+      group.forEach(HttpServer::abortConnection);
       var _ = group.close().awaitUninterruptibly();
     }
+  }
+
+  /** Closing from the first handler bypasses the graceful shutdown of TLS and HTTP/2. */
+  static void abortConnection(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    var _ = first == null ? channel.close() : first.close();
   }
 
   /**

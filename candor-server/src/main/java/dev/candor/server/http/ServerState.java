@@ -7,10 +7,10 @@ final class ServerState {
   private final ByteBudget concurrencyBudget;
   private volatile boolean draining;
 
-  ServerState(HttpOptions options) {
+  ServerState(HttpOptions options, PortBudgets budgets) {
     this.options = options;
-    bufferBudget = new ByteBudget(options.maxBufferedBytes());
-    concurrencyBudget = new ByteBudget(options.maxBufferedBytes());
+    bufferBudget = new ByteBudget(budgets.bodies());
+    concurrencyBudget = new ByteBudget(budgets.concurrency());
   }
 
   HttpOptions getOptions() {

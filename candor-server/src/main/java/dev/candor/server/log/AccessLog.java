@@ -1,6 +1,8 @@
 package dev.candor.server.log;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.candor.core.cache.HeapShare;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.DirectRequest;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class AccessLog {
   private static final int MAX_QUEUED_COUNT = 1 << 14;
   private static final int MAX_VALUE_LENGTH = 1_024;
+
+  /** A queued line whose values have up to {@link #USUAL_TEXT_LENGTH} characters. */
+  private static final int LINE_BYTES = 512;
+
+  private static final int USUAL_TEXT_LENGTH = 192;
   private static final Duration BATCH_DELAY = Duration.ofMillis(10);
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final Pattern TRACE_CONTEXT =
@@ -46,7 +53,10 @@ public final class AccessLog {
   }
 
   public static JsonLinesFile openFile(Path path) throws IOException {
-    return new JsonLinesFile(path, MAX_QUEUED_COUNT, BATCH_DELAY);
+    // Half of the share is for the lines' usual size, and half for long values.
+    long halfBytes = ProcessHeap.getSize(1).getShareBytes(HeapShare.ACCESS_LOG) / 2;
+    int maxCount = (int) Math.min(MAX_QUEUED_COUNT, halfBytes / LINE_BYTES);
+    return new JsonLinesFile(path, maxCount, halfBytes, BATCH_DELAY);
   }
 
   void recordArrival() {
@@ -173,6 +183,24 @@ public final class AccessLog {
       @Nullable String cacheStatus,
       @Nullable String contentLength)
       implements JsonLinesFile.Line {
+    @Override
+    public int getExcessBytes() {
+      int length =
+          getLength(method)
+              + getLength(path)
+              + getLength(subject)
+              + getLength(traceContext)
+              + getLength(after)
+              + getLength(version)
+              + getLength(inputs)
+              + getLength(cacheStatus);
+      return Math.max(0, length - USUAL_TEXT_LENGTH);
+    }
+
+    private static int getLength(@Nullable String value) {
+      return value == null ? 0 : value.length();
+    }
+
     @Override
     public void writeFields(JsonGenerator generator) throws IOException {
       Matcher trace = traceContext == null ? null : TRACE_CONTEXT.matcher(traceContext);

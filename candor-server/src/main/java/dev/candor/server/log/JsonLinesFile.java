@@ -2,6 +2,7 @@ package dev.candor.server.log;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.candor.core.cache.MemoryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -41,11 +42,17 @@ public final class JsonLinesFile implements AutoCloseable {
   /** One record, which is formatted on the file's thread. */
   public interface Line {
     void writeFields(JsonGenerator generator) throws IOException;
+
+    /** Returns the heap that this record holds beyond what the queue's count allows for each. */
+    default int getExcessBytes() {
+      return 0;
+    }
   }
 
   private final Path file;
   private final Duration batchDelay;
   private final BlockingQueue<Line> lines;
+  private final MemoryBudget excessBytes;
   private final AtomicLong droppedCount = new AtomicLong();
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
   private final AtomicBoolean isReopenPending = new AtomicBoolean();
@@ -55,9 +62,12 @@ public final class JsonLinesFile implements AutoCloseable {
   /**
    * Opens {@code file}, or creates it unreadable to other users, since lines name clients and keys.
    *
+   * @param maxExcessBytes the limit on the queued records' {@link Line#getExcessBytes}
    * @param batchDelay how long a record waits for others, which saves wake-ups and system calls
    */
-  public JsonLinesFile(Path file, int maxQueuedCount, Duration batchDelay) throws IOException {
+  public JsonLinesFile(Path file, int maxQueuedCount, long maxExcessBytes, Duration batchDelay)
+      throws IOException {
+    excessBytes = new MemoryBudget(maxExcessBytes);
     this.file = file;
     this.batchDelay = batchDelay;
     lines = new LinkedBlockingQueue<>(maxQueuedCount);
@@ -70,7 +80,7 @@ public final class JsonLinesFile implements AutoCloseable {
   }
 
   public void append(Line line) {
-    if (!lines.offer(line)) {
+    if (!offerLine(line)) {
       recordDrop(1, "its queue is full");
     } else if (!isFlushScheduled.get() && !isFlushScheduled.getAndSet(true)) {
       var _ = thread.schedule(this::flushLines, batchDelay.toNanos(), TimeUnit.NANOSECONDS);
@@ -101,6 +111,18 @@ public final class JsonLinesFile implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private boolean offerLine(Line line) {
+    int byteCount = line.getExcessBytes();
+    if (!excessBytes.tryReserve(byteCount)) {
+      return false;
+    }
+    boolean isQueued = lines.offer(line);
+    if (!isQueued) {
+      excessBytes.release(byteCount);
+    }
+    return isQueued;
   }
 
   private OutputStream openFile() throws IOException {
@@ -139,6 +161,7 @@ public final class JsonLinesFile implements AutoCloseable {
       } catch (IOException e) {
         recordDrop(batch.size(), e.toString());
       }
+      excessBytes.release(batch.stream().mapToLong(Line::getExcessBytes).sum());
     } while (!lines.isEmpty());
   }
 

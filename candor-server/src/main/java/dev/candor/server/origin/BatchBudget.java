@@ -1,5 +1,6 @@
 package dev.candor.server.origin;
 
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.collection.MemberTree;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.ProblemException;
@@ -7,7 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 
 /**
  * Limits the batches that an origin holds, from their arrival until their commit ends. A batch
- * takes about four times its weight on the heap. Thread-safe.
+ * takes about {@link #HEAP_BYTES_PER_WEIGHT} times its weight on the heap. Thread-safe.
  */
 final class BatchBudget {
   /** The weight of a line's objects, in addition to its bytes in the body. */
@@ -20,11 +21,18 @@ final class BatchBudget {
   private static final long MIN_INDEX_LIMIT_BYTES =
       (long) MIN_LINE_LIMIT * MemberTree.MIN_CHANGE_BYTES;
 
+  private static final double HEAP_BYTES_PER_WEIGHT = 3.25;
+
+  private final MemoryBudget memory;
+
+  /** The limit on the weight. */
   private final long maxBytes;
+
   private long reservedBytes;
 
-  BatchBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
+  BatchBudget(MemoryBudget memory) {
+    this.memory = memory;
+    maxBytes = (long) (memory.getMaxBytes() / HEAP_BYTES_PER_WEIGHT);
   }
 
   /** Reserves for a body that is not yet parsed, or throws a 503 {@code ProblemException}. */
@@ -53,6 +61,7 @@ final class BatchBudget {
   final class Reservation {
     private final int bodyBytes;
     private long weightBytes;
+    private long heapBytes;
 
     private Reservation(int bodyBytes) {
       this.bodyBytes = bodyBytes;
@@ -87,10 +96,17 @@ final class BatchBudget {
       synchronized (BatchBudget.this) {
         reservedBytes -= weightBytes;
         weightBytes = Math.min(newWeightBytes, maxBytes);
-        if (reservedBytes + weightBytes > maxBytes) {
+        memory.release(heapBytes);
+        // The port's budget has counted the body.
+        heapBytes = Math.max(0, (long) (HEAP_BYTES_PER_WEIGHT * weightBytes) - bodyBytes);
+        if (reservedBytes + weightBytes > maxBytes || !memory.tryReserve(heapBytes)) {
           // Releasing at once lets the other of two growing batches continue.
           weightBytes = 0;
-          String detail = "pending batches exceed " + (maxBytes >> 10) + " KiB";
+          heapBytes = 0;
+          String detail =
+              "pending batches exceed "
+                  + (maxBytes >> 10)
+                  + " KiB, or the heap that other requests leave";
           throw Problem.createRefusal("overloaded", detail).toException();
         }
         reservedBytes += weightBytes;

@@ -2,6 +2,7 @@ package dev.candor.server.origin;
 
 import dev.candor.client.Version;
 import dev.candor.client.VersionVector;
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.node.Topology;
 import dev.candor.core.origin.WriteRequest;
 import dev.candor.server.access.AccessControl;
@@ -9,7 +10,6 @@ import dev.candor.server.admin.NodeContext;
 import dev.candor.server.http.CandorHeaders;
 import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.HttpHandler;
-import dev.candor.server.http.HttpOptions;
 import dev.candor.server.http.Problem;
 import dev.candor.server.http.Responses;
 import dev.candor.server.store.StorageThreads;
@@ -53,16 +53,17 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
   private final long maxForwardedBytes;
   private final ExecutorService parserThreads = StorageThreads.createPool("batch-parser", 2);
 
-  private final BatchBudget budget = new BatchBudget(Runtime.getRuntime().maxMemory() / 8);
+  private final BatchBudget budget;
 
   BatchHandler(NodeContext context, LocalShard localShard, CollectionKeys collectionKeys) {
+    budget = new BatchBudget(context.memory().createBudget(HeapShare.BATCHES));
     this.collectionKeys = collectionKeys;
     this.context = context;
     this.topology = context.config().toTopology();
     this.access = context.access();
     this.localShard = localShard;
     this.forwarder = new OriginForwarder(context, localShard);
-    long maxBufferedBytes = HttpOptions.create(context.config().http()).maxBufferedBytes();
+    long maxBufferedBytes = context.heap().getShareBytes(HeapShare.HTTP_BODIES);
     this.maxForwardedBytes = Math.min(MAX_FORWARDED_BODY_BYTES, maxBufferedBytes);
   }
 

@@ -18,7 +18,7 @@ public record FillLog(JsonLinesFile file, int samplingPeriod) implements FillObs
   private static final int GOLDEN_RATIO = 0x9E3779B9;
 
   static JsonLinesFile openFile(Path path) throws IOException {
-    return new JsonLinesFile(path, MAX_QUEUED_COUNT, Duration.ZERO);
+    return new JsonLinesFile(path, MAX_QUEUED_COUNT, 0, Duration.ZERO);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.candor.server.origin;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
@@ -85,8 +86,7 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
 
   private final Map<Executor, List<Runnable>> pendingResponses = new HashMap<>();
   private final Queue<Runnable> waitingReads = new ArrayDeque<>();
-  private long readPermitCount =
-      Math.max(2, Runtime.getRuntime().maxMemory() / (32L * Value.MAX_BODY_BYTES));
+  private long readPermitCount;
   private volatile @Nullable Predicate<String> movingKeys;
 
   LocalShard(
@@ -98,6 +98,8 @@ final class LocalShard implements StateMachine, ShardStore.Listener {
       OriginMetrics metrics,
       @Nullable PostgresSource source) {
     this.context = context;
+    readPermitCount =
+        Math.max(2, context.heap().getShareBytes(HeapShare.CLIENT_READS) / Value.MAX_BODY_BYTES);
     this.node = node;
     this.store = store;
     this.members = members;

@@ -346,7 +346,7 @@ public final class OriginServer implements ManagedNode {
         (int) origin.tickInterval().toMillis(),
         Instant.now().minusNanos(context.clock().readNanos()).toEpochMilli(),
         origin.witnessWait().toNanos(),
-        ShardStore.MAX_KEY_INDEX_BYTES,
+        context.heap(),
         context.config().mesh().toBroadcastSettings());
   }
 

@@ -3,6 +3,7 @@ package dev.candor.server.page;
 import dev.candor.client.Version;
 import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.page.CachedPage;
 import dev.candor.core.page.EdgePages;
@@ -69,14 +70,19 @@ public final class PageHandler implements HttpHandler {
   public PageHandler(NodeContext context, EdgeNode node, EdgeHandler keyHandler) {
     NodeConfig config = context.config();
     HeapSize heap = context.heap();
-    int maxBufferedBytes =
-        (int) Math.min(Integer.MAX_VALUE / 2, heap.getShareBytes(HeapShare.RENDERED_PAGES));
+    MemoryBudget renderedBytes =
+        context.memory().createBudget(HeapShare.RENDERED_PAGES, Integer.MAX_VALUE / 2);
+    long unusedEntryBytes =
+        Math.max(
+            0, heap.getShareBytes(HeapShare.CACHED_ENTRIES) - config.edge().cacheSize().bytes());
     long capacityBytes =
-        Math.min(config.pages().cacheSize().bytes(), heap.getShareBytes(HeapShare.CACHED_PAGES));
+        Math.min(
+            config.pages().cacheSize().bytes(),
+            heap.getShareBytes(HeapShare.CACHED_PAGES) + unusedEntryBytes);
     if (capacityBytes < config.pages().cacheSize().bytes()) {
       LoggerFactory.getLogger(PageHandler.class)
           .warn(
-              "pages.cache_size {} is limited to {} MiB, a third of the heap for each edge; raise -Xmx in CANDOR_JAVA_OPTS",
+              "pages.cache_size {} is limited to {} MiB, by the heap for each edge; lower edge.cache_size, or raise -Xmx in CANDOR_JAVA_OPTS",
               config.pages().cacheSize(),
               capacityBytes >> 20);
     }
@@ -93,11 +99,9 @@ public final class PageHandler implements HttpHandler {
             router,
             keyHandler,
             new PageMetrics(context.metrics(), cache),
-            Math.min(capacityBytes / 4, maxBufferedBytes / 2),
-            new Semaphore(maxBufferedBytes),
-            new Semaphore(
-                (int)
-                    Math.min(Integer.MAX_VALUE, heap.getShareBytes(HeapShare.WAITING_PAGE_READS))));
+            Math.min(capacityBytes / 4, renderedBytes.getMaxBytes() / 2),
+            renderedBytes,
+            context.memory().createBudget(HeapShare.WAITING_PAGE_READS));
     this.keyHandler = keyHandler;
     access = context.access();
     shardCount = config.shards().size();
@@ -256,7 +260,7 @@ public final class PageHandler implements HttpHandler {
   private Runnable reserveRead(RoutedRequest routed) {
     int weight = routed.getWeight();
     if (missPermits.tryAcquire()) {
-      if (services.waitingBytes().tryAcquire(weight)) {
+      if (services.waitingBytes().tryReserve(weight)) {
         return () -> {
           missPermits.release();
           services.waitingBytes().release(weight);

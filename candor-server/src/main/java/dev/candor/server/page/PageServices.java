@@ -1,5 +1,6 @@
 package dev.candor.server.page;
 
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.node.Topology;
 import dev.candor.core.page.EdgePages;
@@ -13,7 +14,6 @@ import dev.candor.server.http.HttpExchange;
 import dev.candor.server.http.Problem;
 import dev.candor.server.metrics.Meters;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 
 /**
@@ -21,9 +21,8 @@ import java.util.function.LongConsumer;
  *
  * @param keyHandler counts and refuses page reads like reads of stored keys
  * @param maxOversizedBytes the limit on a body that exceeds {@code pages.max_page_size}
- * @param bufferedBytes one permit for each byte that unfinished storable responses may hold
- * @param waitingBytes one permit for each byte that waiting reads may hold of their requests and of
- *     their unshared responses
+ * @param bufferedBytes what unfinished storable responses may hold
+ * @param waitingBytes what waiting reads may hold of their requests and of their unshared responses
  */
 record PageServices(
     NodeContext node,
@@ -34,8 +33,8 @@ record PageServices(
     EdgeHandler keyHandler,
     PageMetrics metrics,
     long maxOversizedBytes,
-    Semaphore bufferedBytes,
-    Semaphore waitingBytes) {
+    MemoryBudget bufferedBytes,
+    MemoryBudget waitingBytes) {
   PagesConfig getConfig() {
     return node.config().pages();
   }

@@ -297,7 +297,8 @@ final class Render implements UpstreamCall.Listener {
     if (headers == null
         || whole == null
         || !hasValidTags
-        || HttpUtil.getContentLength(whole) > services.bufferedBytes().availablePermits()
+        || HttpUtil.getContentLength(whole)
+            > services.bufferedBytes().getLimitBytes() - services.bufferedBytes().getUsedBytes()
         || planStorage(Objects.requireNonNull(request), whole, tags) == null
         || computeAgeMillis(whole.headers()) >= findLifetimeMillis(whole, tags).orElse(0)) {
       return false;
@@ -383,7 +384,7 @@ final class Render implements UpstreamCall.Listener {
     if (failure != null) {
       onFailure(failure);
     } else if (buffered.getByteCount() > maxBodyBytes
-        || !services.bufferedBytes().tryAcquire((int) buffered.getWeight() - reservedBytes)) {
+        || !services.bufferedBytes().tryReserve((int) buffered.getWeight() - reservedBytes)) {
       reportUnshared();
     } else {
       reservedBytes = (int) buffered.getWeight();
@@ -426,7 +427,7 @@ final class Render implements UpstreamCall.Listener {
     if (isStreaming || byteCount <= 0) {
       return;
     }
-    if (services.waitingBytes().tryAcquire(byteCount)) {
+    if (services.waitingBytes().tryReserve(byteCount)) {
       waitingBytes += byteCount;
     } else {
       isOverloaded = true;

@@ -1,5 +1,6 @@
 package dev.candor.server.replication;
 
+import dev.candor.core.cache.HeapShare;
 import dev.candor.core.node.ReplicaSet;
 import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.ShardMetadata;
@@ -10,12 +11,12 @@ import dev.candor.core.origin.StoreView;
 import dev.candor.core.origin.StoredHistory;
 import dev.candor.core.replication.BranchList;
 import dev.candor.core.replication.ForkDetector;
+import dev.candor.server.ProcessHeap;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.store.DamagedStoreException;
 import dev.candor.server.store.DataDirectory;
 import dev.candor.server.store.FlushSchedule;
 import dev.candor.server.store.RocksStore;
-import dev.candor.server.store.ShardStore;
 import dev.candor.server.store.StorageThreads;
 import dev.candor.server.store.StoreFiles;
 import java.io.IOException;
@@ -81,7 +82,8 @@ final class ShardStateMachine extends BaseStateMachine
   private final ExecutorService snapshotThread = StorageThreads.createPool("replica-snapshot", 1);
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
   private final StandbyKeyIndex standbyIndex =
-      new StandbyKeyIndex(new SecureRandom()::nextLong, ShardStore.MAX_KEY_INDEX_BYTES);
+      new StandbyKeyIndex(
+          new SecureRandom()::nextLong, ProcessHeap.getSize(1).getShareBytes(HeapShare.KEY_INDEX));
   private final FlushSchedule schedule;
   private ByteString pendingData = ByteString.EMPTY;
   private volatile @Nullable SnapshotDirectory snapshots;

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 public interface ShardStore extends AutoCloseable {
   int NO_LEADER = -1;
 
-  /** The heap for the key index, on a leader or a follower. */
-  long MAX_KEY_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
   /** Receives the changes of leadership, in order, on any thread. */
   interface Listener {
     void onLeadershipStarted(CommitLog log, StampAuthority authority);

@@ -1,6 +1,9 @@
 package dev.candor.server.transport;
 
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.wire.Lane;
+import dev.candor.server.DirectMemoryShare;
+import dev.candor.server.ProcessHeap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -12,6 +15,10 @@ final class SendBuffer {
   private static final int HIGH_WATER_MARK_BYTES = 256 << 10;
   private static final int MAX_BYTES = 2 * Lane.MAX_MESSAGE_BYTES;
   private static final int MAX_TOTAL_BYTES = 128 << 20;
+
+  /** What all connections of this process have queued above {@link #HIGH_WATER_MARK_BYTES}. */
+  private static final MemoryBudget CONGESTED_BYTES =
+      new MemoryBudget(DirectMemoryShare.SEND_BUFFERS.getBytes(ProcessHeap.getSize(1).bytes()));
 
   /** A long batch must not fill the buffer while the socket has room (journal/heal.md). */
   private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
@@ -46,9 +53,12 @@ final class SendBuffer {
     return queuedBytes < HIGH_WATER_MARK_BYTES;
   }
 
-  /** Returns whether a frame may be added. The node's limit affects only congested connections. */
+  /** Returns whether a frame may be added. The shared limits affect only congested connections. */
   boolean hasCapacity() {
-    return isWritable() || (queuedBytes < MAX_BYTES && group.queuedBytes < MAX_TOTAL_BYTES);
+    return isWritable()
+        || (queuedBytes < MAX_BYTES
+            && group.queuedBytes < MAX_TOTAL_BYTES
+            && CONGESTED_BYTES.getUsedBytes() < CONGESTED_BYTES.getMaxBytes());
   }
 
   void addFrame(Frame.Type type, byte[] payload, int length) {
@@ -96,7 +106,11 @@ final class SendBuffer {
   }
 
   private void addQueuedBytes(int byteCount) {
+    int formerBytes = Math.max(queuedBytes, HIGH_WATER_MARK_BYTES);
     queuedBytes += byteCount;
+    int addedBytes = Math.max(queuedBytes, HIGH_WATER_MARK_BYTES) - formerBytes;
+    CONGESTED_BYTES.reserveUnconditionally(Math.max(0, addedBytes));
+    CONGESTED_BYTES.release(Math.max(0, -addedBytes));
     group.queuedBytes += byteCount;
   }
 }

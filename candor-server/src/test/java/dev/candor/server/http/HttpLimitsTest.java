@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -241,6 +242,40 @@ class HttpLimitsTest {
       reader.close();
     }
     await().until(() -> other.sendRequest("HEAD /other").status() == 200);
+  }
+
+  @Test
+  void newClientDisplacesBusyConnectionsOfTheLargestOneUpToHalfOfItsCount() throws Exception {
+    HttpServer server = startServer(9, LONG_TIMEOUT, LONG_TIMEOUT);
+    RawClient oldest = holdConnection(server, "127.0.0.2");
+    Thread.sleep(2 * ConnectionLimiter.TICK_INTERVAL.toMillis());
+    for (int index = 1; index < 9; index++) {
+      var _ = holdConnection(server, "127.0.0.2");
+    }
+    assertIsRefused(server, "127.0.0.2");
+
+    for (int index = 0; index < 3; index++) {
+      var _ = holdConnection(server, "127.0.0.3");
+      await().until(() -> server.getConnectionCount() == 9);
+    }
+
+    assertThat(oldest.readUntilClosed()).isEmpty();
+    assertIsRefused(server, "127.0.0.3");
+    assertIsRefused(server, "127.0.0.2");
+  }
+
+  private RawClient holdConnection(HttpServer server, String localHost) throws Exception {
+    RawClient client = servers.connectClient(server, localHost);
+    client.sendText(formatHead("GET /held"));
+    assertThat(handler.heldExchanges.poll(10, TimeUnit.SECONDS)).isNotNull();
+    return client;
+  }
+
+  private void assertIsRefused(HttpServer server, String localHost) throws IOException {
+    servers
+        .connectClient(server, localHost)
+        .sendRequest("GET /")
+        .assertProblem(503, "too_many_connections");
   }
 
   private HttpServer startServer(int maxConnections, Duration clientTimeout, Duration idleTimeout) {

@@ -14,8 +14,8 @@ class HttpOptionsTest {
     "32768, 1048576, 65536"
   })
   void defaultConnectionLimitLeavesFileDescriptors(
-      long heapMebibytes, long maxFileCount, int expectedLimit) {
-    assertThat(HttpOptions.computeConnectionLimit(heapMebibytes << 20, maxFileCount))
+      long bufferMebibytes, long maxFileCount, int expectedLimit) {
+    assertThat(HttpOptions.computeConnectionLimit(bufferMebibytes << 20, maxFileCount))
         .isEqualTo(expectedLimit);
   }
 }

@@ -32,6 +32,12 @@ public final class RawClient implements AutoCloseable {
   private final InputStream input;
 
   public RawClient(InetSocketAddress address) throws IOException {
+    this(address, null);
+  }
+
+  /** Connects from {@code localAddress}, or from any if that is null. */
+  public RawClient(InetSocketAddress address, InetSocketAddress localAddress) throws IOException {
+    socket.bind(localAddress);
     socket.setSoTimeout(10_000);
     socket.setTcpNoDelay(true);
     socket.connect(address);

@@ -2,6 +2,7 @@ package dev.candor.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.cache.MemoryBudget;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -46,7 +47,7 @@ class ResponseBudgetTest {
   @Test
   void smallPartsOfALargeSharedChunkCountOnce() {
     byte[][] parts = {new byte[60_000], new byte[300_000], new byte[10]};
-    var budget = new ByteBudget(400_000);
+    var budget = new ByteBudget(new MemoryBudget(400_000));
     for (int index = 0; index < 10; index++) {
       assertThat(budget.tryRetainAll(parts)).isTrue();
     }

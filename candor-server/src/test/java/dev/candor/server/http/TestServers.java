@@ -30,6 +30,11 @@ public final class TestServers implements AutoCloseable {
     return clients.getLast();
   }
 
+  public RawClient connectClient(HttpServer server, String localHost) throws IOException {
+    clients.add(new RawClient(server.getAddress(), new InetSocketAddress(localHost, 0)));
+    return clients.getLast();
+  }
+
   @Override
   public void close() throws IOException {
     for (RawClient client : clients) {

@@ -2,6 +2,7 @@ package dev.candor.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ class JsonLinesFileTest {
     Path path = directory.resolve("log");
     CompletableFuture<Void> stalled = new CompletableFuture<>();
     CompletableFuture<Void> resumed = new CompletableFuture<>();
-    try (JsonLinesFile file = new JsonLinesFile(path, 2, Duration.ZERO)) {
+    try (JsonLinesFile file = new JsonLinesFile(path, 2, 1_000, Duration.ZERO)) {
       file.append(
           _ -> {
             stalled.complete(null);
@@ -37,12 +38,38 @@ class JsonLinesFileTest {
   @Test
   void keepsTheOldFileIfItCannotOpenANewOne() throws IOException {
     Path path = directory.resolve("log");
-    try (JsonLinesFile file = new JsonLinesFile(path, 2, Duration.ZERO)) {
+    try (JsonLinesFile file = new JsonLinesFile(path, 2, 1_000, Duration.ZERO)) {
       Files.move(path, directory.resolve("rotated"));
       Files.createDirectory(path);
       file.reopen();
       file.append(_ -> {});
     }
     assertThat(directory.resolve("rotated")).hasContent("{}");
+  }
+
+  @Test
+  void dropsLongLinesBeyondTheLimitOfBytesWhileTheWriterIsBlocked() throws IOException {
+    var gate = new CompletableFuture<Void>();
+    JsonLinesFile.Line longLine =
+        new JsonLinesFile.Line() {
+          @Override
+          public void writeFields(JsonGenerator generator) {
+            gate.join();
+          }
+
+          @Override
+          public int getExcessBytes() {
+            return 400;
+          }
+        };
+    try (JsonLinesFile file =
+        new JsonLinesFile(directory.resolve("log"), 100, 1_000, Duration.ZERO)) {
+      for (int index = 0; index < 10; index++) {
+        file.append(longLine);
+      }
+      file.append(_ -> {});
+      gate.complete(null);
+      assertThat(file.getDroppedCount()).isEqualTo(8);
+    }
   }
 }

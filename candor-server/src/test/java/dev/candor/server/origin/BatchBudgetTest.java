@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.http.ProblemException;
 import java.util.Collections;
@@ -11,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BatchBudgetTest {
-  private final BatchBudget budget = new BatchBudget(2_000_000);
+  private final BatchBudget budget = new BatchBudget(new MemoryBudget(6_500_000));
 
   @Test
   void linesCountUntilTheirBatchIsReleased() {

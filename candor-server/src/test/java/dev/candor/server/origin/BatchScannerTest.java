@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.client.TickRange;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.ChangeBatch;
@@ -84,7 +85,8 @@ class BatchScannerTest {
   @Test
   void budgetNamesTheExactLineLimit() {
     byte[] body = encode(BODIES.getFirst().repeat(10_100));
-    BatchBudget.Reservation reservation = new BatchBudget(500_000).reserveBody(body.length);
+    BatchBudget.Reservation reservation =
+        new BatchBudget(new MemoryBudget(1_625_000)).reserveBody(body.length);
 
     assertThatThrownBy(() -> BatchFormat.parse(body, reservation::setLineCount))
         .isInstanceOfSatisfying(

@@ -2,6 +2,7 @@ package dev.candor.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.node.Address;
@@ -106,6 +107,6 @@ class FormerOwnerCheckTest {
         loops,
         null,
         () -> null,
-        HeapSize.DEFAULT);
+        new HeapPool(HeapSize.DEFAULT, config.role()));
   }
 }

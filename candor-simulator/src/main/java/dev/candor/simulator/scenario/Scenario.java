@@ -103,7 +103,7 @@ public record Scenario(
         // Few faults outlast the default, so odd seeds rejoin after short gaps too.
         new EdgeSettings(
             hasAggregators ? broadcast.with("aggregate-from", "2") : broadcast,
-            EdgeSettings.LARGEST_SNAPSHOT_BYTES,
+            EdgeSettings.DEFAULT.snapshotBudgets(),
             seed % 2 == 0 ? DeltaReceiver.DEFAULT_MAX_GAP_MILLIS : SHORT_GAP_MILLIS),
         // An eviction at a former owner permits a refetch, but the new owner cannot report it.
         choices.drawChance(0.25)

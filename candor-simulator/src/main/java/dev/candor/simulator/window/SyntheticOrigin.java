@@ -3,6 +3,7 @@ package dev.candor.simulator.window;
 import dev.candor.client.Version;
 import dev.candor.core.broadcast.DeltaSource;
 import dev.candor.core.broadcast.Publisher;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
@@ -84,7 +85,9 @@ public final class SyntheticOrigin implements StateMachine, DeltaSource, ShardRe
     publisher =
         new Publisher(
             self, shard, topology, network, clocks, this, options.parseBroadcastSettings());
-    fills = new FillService(shard, network, this, new MemoryGrantStore(), (_, _, _, _, _) -> {});
+    fills =
+        new FillService(
+            shard, network, this, new MemoryGrantStore(), (_, _, _, _, _) -> {}, HeapSize.DEFAULT);
   }
 
   /** Sets the write rate of all shards together. */

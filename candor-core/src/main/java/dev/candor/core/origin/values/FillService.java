@@ -1,5 +1,7 @@
 package dev.candor.core.origin.values;
 
+import dev.candor.core.cache.HeapShare;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.fill.FillMessage;
@@ -31,6 +33,10 @@ public final class FillService implements StateMachine {
   private record ReceivedReport(Peer edge, Report report, List<Address> relays) {}
 
   private final LeaderContext context;
+
+  /** While all regions' queued requests exceed this, each keeps only an equal part of it. */
+  private final long maxRequestBytes;
+
   private final Map<String, RegionSlot> slots = new LinkedHashMap<>();
 
   /**
@@ -54,7 +60,13 @@ public final class FillService implements StateMachine {
   private boolean hasUnflushedDelta;
 
   public FillService(
-      int shard, Network network, ShardReader reader, GrantStore grants, FillObserver observer) {
+      int shard,
+      Network network,
+      ShardReader reader,
+      GrantStore grants,
+      FillObserver observer,
+      HeapSize heap) {
+    maxRequestBytes = heap.getShareBytes(HeapShare.FILL_REQUESTS) / 2;
     context = new LeaderContext(shard, network, reader, grants, observer, new SentVersions());
   }
 
@@ -143,9 +155,17 @@ public final class FillService implements StateMachine {
       } else if (slot == null && unansweredReports.size() < MAX_REGION_COUNT) {
         unansweredReports.put(edge.region(), new ReceivedReport(edge, report, relays));
       }
-    } else if (message instanceof LogMessage.Request request && slot != null) {
+    } else if (message instanceof LogMessage.Request request
+        && slot != null
+        && hasRequestCapacity(slot)) {
       slot.onRequest(edge, request, nowNanos);
     }
+  }
+
+  /** Without capacity, a request is dropped, and its owner repeats it. */
+  private boolean hasRequestCapacity(RegionSlot slot) {
+    return slot.getRequestBytes() <= maxRequestBytes / slots.size()
+        || slots.values().stream().mapToLong(RegionSlot::getRequestBytes).sum() < maxRequestBytes;
   }
 
   private void answerReports(long nowNanos) {

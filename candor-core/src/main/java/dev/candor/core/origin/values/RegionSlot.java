@@ -179,6 +179,10 @@ final class RegionSlot {
     return sendSegments(nowNanos);
   }
 
+  long getRequestBytes() {
+    return requests.getQueuedBytes();
+  }
+
   boolean isReading() {
     return requests.isReading();
   }

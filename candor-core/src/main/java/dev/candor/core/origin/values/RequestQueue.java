@@ -27,6 +27,9 @@ final class RequestQueue {
   private static final int MAX_QUEUED_COUNT = 16_384;
   private static final int MAX_READ_SIZE = 128;
 
+  /** A queued request's objects, without its key's text. */
+  private static final int OVERHEAD_BYTES = 256;
+
   private record Subject(Reporter reporter, String key) {}
 
   private record Queued(
@@ -40,6 +43,7 @@ final class RequestQueue {
   /** A retransmission replaces its original, and keeps that one's position. */
   private final LinkedHashMap<Subject, Queued> queue = new LinkedHashMap<>();
 
+  private long queuedBytes;
   private boolean isReading;
   private long queueingNanos;
 
@@ -58,6 +62,10 @@ final class RequestQueue {
     this.beforeAnswer = beforeAnswer;
   }
 
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
   boolean isReading() {
     return isReading;
   }
@@ -71,11 +79,13 @@ final class RequestQueue {
     for (FillQuery query : request.queries()) {
       if (queue.size() < MAX_QUEUED_COUNT) {
         Subject subject = new Subject(reporter, query.key());
+        int formerCount = queue.size();
         queue.compute(
             subject,
             (_, original) ->
                 new Queued(
                     subject, request, query, original == null ? nowNanos : original.arrivalNanos));
+        queuedBytes += (long) (queue.size() - formerCount) * estimateBytes(subject);
       }
     }
   }
@@ -93,6 +103,7 @@ final class RequestQueue {
     while (!queue.isEmpty() && batch.size() < maxSize) {
       isolatedCount = Math.max(0, isolatedCount - 1);
       Queued queued = queue.sequencedValues().removeFirst();
+      queuedBytes -= estimateBytes(queued.subject);
       long fromTick = selectFromTick(queued.query, oldestTick);
       queueingNanos = nowNanos - queued.arrivalNanos;
       // An answer that waits in the log for longer than a lease is fresh for no read.
@@ -169,7 +180,15 @@ final class RequestQueue {
   }
 
   private void requeueRequests(List<Queued> requests) {
-    requests.reversed().forEach(unread -> queue.putFirst(unread.subject, unread));
+    for (Queued unread : requests.reversed()) {
+      if (queue.putFirst(unread.subject, unread) == null) {
+        queuedBytes += estimateBytes(unread.subject);
+      }
+    }
+  }
+
+  private static int estimateBytes(Subject subject) {
+    return OVERHEAD_BYTES + subject.key.length();
   }
 
   private record Reply(FillQuery query, long cursor, List<ShardReader.StoredVersion> versions) {}

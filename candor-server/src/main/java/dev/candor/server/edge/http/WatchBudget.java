@@ -1,8 +1,8 @@
 package dev.candor.server.edge.http;
 
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.server.http.Problem;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Limits the heap that the watches of one edge hold for as long as they last. Thread-safe. */
 final class WatchBudget {
@@ -14,11 +14,10 @@ final class WatchBudget {
   /** Larger reservations leave a quarter of the budget to smaller ones. */
   private static final int MAX_SMALL_BYTES = 8 << 10;
 
-  private final long maxBytes;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final MemoryBudget budget;
 
-  WatchBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
+  WatchBudget(MemoryBudget budget) {
+    this.budget = budget;
   }
 
   static long estimateGroupBytes(ReadRequest request) {
@@ -28,16 +27,16 @@ final class WatchBudget {
 
   /** Reserves {@code byteCount} bytes, or throws a 503. */
   void reserveBytes(long byteCount) {
-    long limitBytes = byteCount > MAX_SMALL_BYTES ? maxBytes - maxBytes / 4 : maxBytes;
-    if (reservedBytes.addAndGet(byteCount) > limitBytes && byteCount > 0) {
-      releaseBytes(byteCount);
+    if (!(byteCount > MAX_SMALL_BYTES
+        ? budget.tryReserveLeaving(byteCount, 4)
+        : budget.tryReserve(byteCount))) {
       throw Problem.createRefusal(
-              "overloaded", "open watches exceed the limit of " + limitBytes + " bytes")
+              "overloaded", "open watches exceed the limit of " + budget.getLimitBytes() + " bytes")
           .toException();
     }
   }
 
   void releaseBytes(long byteCount) {
-    reservedBytes.addAndGet(-byteCount);
+    budget.release(byteCount);
   }
 }

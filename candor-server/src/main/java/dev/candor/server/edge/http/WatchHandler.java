@@ -1,5 +1,6 @@
 package dev.candor.server.edge.http;
 
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.server.access.AccessControl;
 import dev.candor.server.http.CandorHeaders;
@@ -39,11 +40,16 @@ public final class WatchHandler implements HttpHandler {
   private final HttpHandler next;
   private final Map<EventLoop, WatchLoop> loops = new ConcurrentHashMap<>();
 
-  /**
-   * Creates a handler whose watches hold up to {@code maxBytes}. Other paths go to {@code next}.
-   */
   public WatchHandler(WatchSource source, AccessControl access, long maxBytes, HttpHandler next) {
-    budget = new WatchBudget(maxBytes);
+    this(source, access, new MemoryBudget(maxBytes), next);
+  }
+
+  /**
+   * Creates a handler whose watches count against {@code memory}. Other paths go to {@code next}.
+   */
+  public WatchHandler(
+      WatchSource source, AccessControl access, MemoryBudget memory, HttpHandler next) {
+    budget = new WatchBudget(memory);
     largeReadBudget = new LargeReadBudget(source.topology().shardCount());
     this.source = source;
     this.access = access;

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.candor.client.Version;
 import dev.candor.core.cache.Entry;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Value;
@@ -82,7 +83,8 @@ class WatchLoopTest implements EdgeReader {
               () -> nowMillis.get() * 1_000_000, () -> nowMillis.get() + wallStepMillis.get()),
           new RequestMetrics(new PrometheusRegistry()));
   private HttpServer server =
-      startServer(new WatchHandler(source, AccessControl.OPEN, Long.MAX_VALUE, _ -> {}));
+      startServer(
+          new WatchHandler(source, AccessControl.OPEN, new MemoryBudget(Long.MAX_VALUE), _ -> {}));
 
   @AfterEach
   void stopClient() {
@@ -250,7 +252,7 @@ class WatchLoopTest implements EdgeReader {
                   null,
                   new WatchLoop(
                       source,
-                      new WatchBudget(Long.MAX_VALUE),
+                      new WatchBudget(new MemoryBudget(Long.MAX_VALUE)),
                       new LargeReadBudget(1),
                       exchange.getEventLoop()));
               exchange.startResponse(Responses.create(HttpResponseStatus.OK));
@@ -341,7 +343,8 @@ class WatchLoopTest implements EdgeReader {
     server =
         servers.startServer(
             new HttpOptions(64, 4L * SHARED_BODY.length, timeout, timeout, null),
-            new WatchHandler(source, AccessControl.OPEN, Long.MAX_VALUE, _ -> {}));
+            new WatchHandler(
+                source, AccessControl.OPEN, new MemoryBudget(Long.MAX_VALUE), _ -> {}));
     // These clients do not read, so their events stay held.
     for (int index = 0; index < 8; index++) {
       RawClient client = servers.connectClient(server);
@@ -358,7 +361,9 @@ class WatchLoopTest implements EdgeReader {
   @Test
   void distinctKeyListsAreRefusedBeyondTheBudgetUntilAWatchEnds() throws Exception {
     startClock();
-    server = startServer(new WatchHandler(source, AccessControl.OPEN, 1_500_000, _ -> {}));
+    server =
+        startServer(
+            new WatchHandler(source, AccessControl.OPEN, new MemoryBudget(1_500_000), _ -> {}));
     RawClient first = postLargeWatch("/first");
     assertThat(first.readHead().status()).isEqualTo(200);
     assertThat(postLargeWatch("/second").readHead().status()).isEqualTo(200);
@@ -377,7 +382,8 @@ class WatchLoopTest implements EdgeReader {
     server =
         servers.startServer(
             new HttpOptions(64, 200_000, timeout, timeout, null),
-            new WatchHandler(source, AccessControl.OPEN, Long.MAX_VALUE, _ -> {}));
+            new WatchHandler(
+                source, AccessControl.OPEN, new MemoryBudget(Long.MAX_VALUE), _ -> {}));
     for (int index = 0; index < 12; index++) {
       assertThat(postLargeWatch("/posted").readHead().status()).isEqualTo(200);
       RawClient client = servers.connectClient(server);
@@ -389,7 +395,9 @@ class WatchLoopTest implements EdgeReader {
   @Test
   void longHeadsCountAgainstTheWatchBudgetUntilTheirWatchEnds() throws Exception {
     startClock();
-    server = startServer(new WatchHandler(source, AccessControl.OPEN, 40_000, _ -> {}));
+    server =
+        startServer(
+            new WatchHandler(source, AccessControl.OPEN, new MemoryBudget(40_000), _ -> {}));
     RawClient first = openWatchWithLongHead();
     assertThat(first.readHead().status()).isEqualTo(200);
 
