@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedOutputIT {
   @AutoClose private final HttpClient client = HttpClient.newHttpClient();
@@ -51,9 +50,6 @@ class BlockedOutputIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The JVM writes a thread dump directly, while all threads are stopped",
-      withExceptions = AssertionError.class)
   void edgeServesAfterAThreadDumpThatNothingReads() throws Exception {
     try (PortReservation ports = PortReservation.reserve(2)) {
       int meshPort = ports.getMeshPort(0);
@@ -76,6 +72,27 @@ class BlockedOutputIT {
     }
   }
 
+  @Test
+  void crashedEdgeExitsWhileNothingReadsItsReport() throws Exception {
+    try (PortReservation ports = PortReservation.reserve(2)) {
+      int meshPort = ports.getMeshPort(0);
+      Process process = startEdge(ports);
+      try {
+        waitUntilHealthy(meshPort);
+        // The access log fills standard output, where the JVM reports a crash.
+        for (int index = 0; index < 2_000; index++) {
+          sendGet(meshPort + Ports.HTTP_OFFSET, "/_candor/x");
+        }
+
+        Candor.run(new ProcessBuilder("sh", "-c", "kill -SEGV " + process.pid()));
+
+        assertThat(process.waitFor(25, TimeUnit.SECONDS)).as("the edge has exited").isTrue();
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
   private static Process startEdge(PortReservation ports) throws IOException {
     ProcessBuilder builder =
         Candor.createProcessBuilder(
@@ -86,7 +103,11 @@ class BlockedOutputIT {
                 "--mesh-port=" + ports.getMeshPort(0),
                 "--set=http.access_log=-",
                 "--set=admin.drain_delay=0s"));
-    builder.environment().put("CANDOR_JAVA_OPTS", "-Xmx256m -Xlog:class+load:stderr");
+    builder
+        .environment()
+        .put(
+            "CANDOR_JAVA_OPTS",
+            "-Xmx256m -Xlog:class+load:stderr -XX:-CreateCoredumpOnCrash -XX:+ErrorFileToStdout");
     return builder.start();
   }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotHistory {
   static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A replaced entry also expires after this many more {@link StoreSnapshot#getWrittenBytes}. */
+  static final long MAX_RETAINED_BYTES = 128 << 20;
+
   /** The state of the store at the end of {@link #tick}, and until the next entry's tick. */
   static final class Entry {
     final long tick;
@@ -25,8 +28,8 @@ final class SnapshotHistory {
     private volatile @Nullable SubtreePurges subtreePurges;
     private long expiryNanos = Long.MAX_VALUE;
 
-    /** The running reads that may use this entry and later ones. */
-    private int readCount;
+    private long expiryBytes = Long.MAX_VALUE;
+    private long index;
 
     Entry(long tick, StoreSnapshot snapshot) {
       this.tick = tick;
@@ -64,9 +67,31 @@ final class SnapshotHistory {
     }
   }
 
+  /** Consecutive entries, and the number of running reads that use them. */
+  private static final class Pin {
+    final List<Entry> entries;
+    int readCount;
+
+    Pin(List<Entry> entries) {
+      this.entries = entries;
+    }
+  }
+
   private final Storage storage;
+
+  /** The unexpired entries. The last one never expires. */
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private @Nullable List<Entry> immutableCopy;
+
+  /** The expired entries that a read may still use. */
+  private final List<Entry> expiredEntries = new ArrayList<>();
+
+  /** The pins of running reads. A long read keeps no entry that was added after its start. */
+  private final List<Pin> pins = new ArrayList<>();
+
+  /** Has {@link #entries}, or is null after they have changed. */
+  private @Nullable Pin currentPin;
+
+  private long addedCount;
   private boolean isClosed;
 
   SnapshotHistory(Storage storage) {
@@ -76,9 +101,11 @@ final class SnapshotHistory {
   void add(long tick, StoreSnapshot snapshot, long nowNanos) {
     if (!entries.isEmpty()) {
       entries.getLast().expiryNanos = nowNanos + RETENTION_NANOS;
+      entries.getLast().expiryBytes = snapshot.getWrittenBytes() + MAX_RETAINED_BYTES;
     }
     entries.add(new Entry(tick, snapshot));
-    immutableCopy = null;
+    entries.getLast().index = addedCount++;
+    currentPin = null;
   }
 
   /**
@@ -95,21 +122,21 @@ final class SnapshotHistory {
       Function<List<Entry>, T> task,
       Consumer<@Nullable T> callback,
       long nowNanos) {
-    if (immutableCopy == null || immutableCopy.getFirst().expiryNanos < nowNanos) {
-      List<Entry> copy = new ArrayList<>(entries);
-      int firstIndex = 0;
-      while (copy.get(firstIndex).expiryNanos < nowNanos) {
-        firstIndex++;
-      }
-      immutableCopy = copy.subList(firstIndex, copy.size());
+    expireEntries(nowNanos);
+    if (currentPin == null) {
+      currentPin = new Pin(new ArrayList<>(entries));
     }
-    List<Entry> pinned = immutableCopy;
-    pinned.getFirst().readCount++;
+    Pin pin = currentPin;
+    if (pin.readCount++ == 0) {
+      pins.add(pin);
+    }
     storage.<T>read(
         kind,
-        () -> task.apply(pinned),
+        () -> task.apply(pin.entries),
         result -> {
-          pinned.getFirst().readCount--;
+          if (--pin.readCount == 0) {
+            pins.remove(pin);
+          }
           if (isClosed) {
             close();
           }
@@ -118,17 +145,36 @@ final class SnapshotHistory {
   }
 
   void releaseExpired(long nowNanos) {
-    while (!entries.isEmpty()
-        && entries.getFirst().readCount == 0
-        && (isClosed || entries.getFirst().expiryNanos < nowNanos)) {
-      entries.removeFirst().snapshot.close();
-      immutableCopy = null;
-    }
+    expireEntries(nowNanos);
+    expiredEntries.removeIf(this::closeIfUnused);
   }
 
   /** Releases each snapshot as soon as no read uses it. */
   void close() {
     isClosed = true;
-    releaseExpired(Long.MAX_VALUE);
+    expiredEntries.addAll(entries);
+    entries.clear();
+    currentPin = null;
+    expiredEntries.removeIf(this::closeIfUnused);
+  }
+
+  private void expireEntries(long nowNanos) {
+    while (!entries.isEmpty()
+        && (entries.getFirst().expiryNanos < nowNanos
+            || entries.getFirst().expiryBytes < entries.getLast().snapshot.getWrittenBytes())) {
+      expiredEntries.add(entries.removeFirst());
+      currentPin = null;
+    }
+  }
+
+  private boolean closeIfUnused(Entry entry) {
+    for (Pin pin : pins) {
+      if (pin.entries.getFirst().index <= entry.index
+          && entry.index <= pin.entries.getLast().index) {
+        return false;
+      }
+    }
+    entry.snapshot.close();
+    return true;
   }
 }

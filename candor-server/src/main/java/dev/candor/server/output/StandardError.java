@@ -1,10 +1,8 @@
 package dev.candor.server.output;
 
 import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.nio.charset.Charset;
 import java.time.Duration;
@@ -22,11 +20,17 @@ public final class StandardError {
 
   private StandardError() {}
 
-  /** Replaces {@link System#err} with a stream that never blocks. */
+  /**
+   * Replaces {@link System#err} with a stream that never blocks, and keeps the JVM's own output
+   * from blocking. {@link System#out} still waits for its reader.
+   */
   public static void startQueuing() {
+    System.setOut(
+        new PrintStream(
+            NonBlockingDescriptor.open(FileDescriptor.out, 1), true, System.out.charset()));
     Charset charset = System.err.charset();
     QueuedOutput queued =
-        QueuedOutput.start(new FileOutputStream(FileDescriptor.err), MAX_QUEUED_BYTES);
+        QueuedOutput.start(NonBlockingDescriptor.open(FileDescriptor.err, 2), MAX_QUEUED_BYTES);
     output = queued;
     System.setErr(new PrintStream(queued, false, charset));
     Runtime.getRuntime().addShutdownHook(new Thread(StandardError::awaitWritten, "stderr-flush"));
@@ -59,18 +63,10 @@ public final class StandardError {
     }
   }
 
-  /** Calls _exit(2), because {@link Runtime#halt} waits for the JVM's own log to be written. */
-  @SuppressWarnings("restricted")
+  /** Calls _exit(2), because {@link Runtime#halt} waits for the JVM's log on a terminal. */
   private static void exitWithoutCleanup(int exitCode) {
-    Linker linker = Linker.nativeLinker();
-    try {
-      linker
-          .downcallHandle(
-              linker.defaultLookup().findOrThrow("_exit"),
-              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
-          .invokeExact(exitCode);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call _exit", e);
-    }
+    var _ =
+        LibC.callFunction(
+            LibC.findFunction("_exit", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT)), exitCode);
   }
 }

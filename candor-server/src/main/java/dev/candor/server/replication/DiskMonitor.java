@@ -1,6 +1,7 @@
 package dev.candor.server.replication;
 
 import dev.candor.core.origin.StoreSnapshot;
+import dev.candor.server.store.ForwardingSnapshot;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +52,7 @@ final class DiskMonitor {
   }
 
   StoreSnapshot monitorReads(StoreSnapshot snapshot) {
-    return new StoreSnapshot() {
+    return new ForwardingSnapshot(snapshot) {
       @Override
       public byte @Nullable [] get(byte[] key) {
         AtomicLong read = startRead();
@@ -76,11 +77,6 @@ final class DiskMonitor {
         } finally {
           runningReads.remove(read);
         }
-      }
-
-      @Override
-      public void close() {
-        snapshot.close();
       }
     };
   }

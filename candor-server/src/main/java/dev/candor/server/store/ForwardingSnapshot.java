@@ -28,6 +28,11 @@ public class ForwardingSnapshot implements StoreSnapshot {
   }
 
   @Override
+  public long getWrittenBytes() {
+    return snapshot.getWrittenBytes();
+  }
+
+  @Override
   public void close() {
     snapshot.close();
   }

@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  * native call. A layer is freed once no open snapshot has it. Thread-safe.
  */
 final class StoreLayers implements AutoCloseable {
+  /** {@code earlierBytes} is the size of all buffers before {@code active}. */
   private record Generation(
       WriteBuffer active,
       @Nullable WriteBuffer frozen,
       StoreSnapshot base,
+      long earlierBytes,
       AtomicInteger snapshotCount) {
-    Generation(WriteBuffer active, @Nullable WriteBuffer frozen, StoreSnapshot base) {
-      this(active, frozen, base, new AtomicInteger());
+    Generation(
+        WriteBuffer active, @Nullable WriteBuffer frozen, StoreSnapshot base, long earlierBytes) {
+      this(active, frozen, base, earlierBytes, new AtomicInteger());
     }
 
     List<WriteBuffer> listBuffers() {
@@ -37,7 +40,7 @@ final class StoreLayers implements AutoCloseable {
 
   StoreLayers(RocksDatabase database, WriteBuffer active) {
     this.database = database;
-    current = new Generation(active, null, database.openSnapshot());
+    current = new Generation(active, null, database.openSnapshot(), 0);
   }
 
   WriteBuffer getActive() {
@@ -58,12 +61,18 @@ final class StoreLayers implements AutoCloseable {
   /** Begins a new active buffer. No buffer may be frozen, and no commit may be appending. */
   void freezeActive() {
     WriteBuffer frozen = current.active;
-    replaceCurrent(new Generation(new WriteBuffer(frozen.getKeyCount()), frozen, current.base));
+    replaceCurrent(
+        new Generation(
+            new WriteBuffer(frozen.getKeyCount()),
+            frozen,
+            current.base,
+            current.earlierBytes + frozen.getByteCount()));
   }
 
   /** Reads the frozen buffer's keys from the database, which has ingested them. */
   void dropFrozen() {
-    replaceCurrent(new Generation(current.active, null, database.openSnapshot()));
+    replaceCurrent(
+        new Generation(current.active, null, database.openSnapshot(), current.earlierBytes));
   }
 
   synchronized StoreSnapshot openSnapshot() {
@@ -120,9 +129,11 @@ final class StoreLayers implements AutoCloseable {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final AtomicInteger snapshotCount;
     private final StoreView view;
+    private final long writtenBytes;
 
     Snapshot(Generation generation) {
       snapshotCount = generation.snapshotCount;
+      writtenBytes = generation.earlierBytes + generation.active.getByteCount();
       WriteBuffer frozen = generation.frozen;
       view =
           new BufferView(
@@ -145,6 +156,11 @@ final class StoreLayers implements AutoCloseable {
             getView().scanWhile(fromKey, toKey, visitor);
             return true;
           });
+    }
+
+    @Override
+    public long getWrittenBytes() {
+      return writtenBytes;
     }
 
     @Override

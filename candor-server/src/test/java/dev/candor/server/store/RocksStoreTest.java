@@ -108,6 +108,22 @@ class RocksStoreTest {
     }
   }
 
+  @Test
+  void snapshotsCountTheWrittenBytesAcrossFlushes() throws IOException {
+    try (DataDirectory directory = DataDirectory.lock(root);
+        RocksStore store = RocksStore.open(directory, 1 << 20)) {
+      for (int count = 1; count <= 3; count++) {
+        Mutations mutations = new Mutations();
+        mutations.put(KEY, new byte[100_000]);
+        store.writeDurably(mutations);
+        store.flush();
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+          assertThat(snapshot.getWrittenBytes()).isBetween(count * 100_000L, count * 101_000L);
+        }
+      }
+    }
+  }
+
   private static Mutations createMutations(SplittableRandom random) {
     Mutations mutations = new Mutations();
     for (int count = 0; count < 20; count++) {
