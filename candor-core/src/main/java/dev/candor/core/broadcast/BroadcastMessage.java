@@ -4,6 +4,8 @@ import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.IdFilter;
+import dev.candor.core.delta.KeySet;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Topology;
 import dev.candor.core.repair.Cursor;
@@ -53,6 +55,10 @@ public sealed interface BroadcastMessage extends Message {
         byteCount += frame.estimateWireBytes();
       }
       return byteCount;
+    }
+
+    Push withFrames(List<DeltaFrame> newFrames) {
+      return new Push(lane, trafficKind, sequence, sourceRanks, chains, newFrames);
     }
 
     public List<DeltaRow> listRows() {
@@ -213,6 +219,97 @@ public sealed interface BroadcastMessage extends Message {
     }
   }
 
+  /** Replaces some of the filters that the sender's upstream has for it. */
+  record FilterUpdate(List<Change> changes) implements BroadcastMessage {
+    private static final int TYPE = 10;
+
+    /** The new filter of a shard. */
+    public record Change(int shard, IdFilter filter) {
+      private static Change decode(WireReader reader) {
+        int shard = Topology.decodeShard(reader);
+        IdFilter filter = new IdFilter(reader.readVarLong(), KeySet.decode(reader));
+        if (filter.keyIds().size() > IdFilter.MAX_ID_COUNT) {
+          throw new MalformedMessageException(
+              "the filter of shard %d has %d IDs; the limit is %d"
+                  .formatted(shard, filter.keyIds().size(), IdFilter.MAX_ID_COUNT));
+        }
+        return new Change(shard, filter);
+      }
+
+      private void encode(WireWriter writer) {
+        writer.writeVarLong(shard);
+        writer.writeVarLong(filter.version());
+        filter.keyIds().encode(writer);
+      }
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeList(changes, Change::encode);
+    }
+
+    @Override
+    public Lane lane() {
+      return Lane.LIVE;
+    }
+
+    @Override
+    public boolean isIgnorable() {
+      return true;
+    }
+  }
+
+  /**
+   * A push whose rows of some shards have only the IDs in the receiver's filters.
+   *
+   * @param bootId the run of the receiver that sent those filters
+   */
+  record FilteredPush(Push push, long bootId, List<Omission> omissions)
+      implements BroadcastMessage {
+    private static final int TYPE = 11;
+
+    /**
+     * The rows of {@code shard} lack {@code omittedIdCount} IDs outside the filter {@code version}.
+     */
+    public record Omission(int shard, long version, long omittedIdCount) {
+      private static Omission decode(WireReader reader) {
+        return new Omission(
+            Topology.decodeShard(reader), reader.readVarLong(), reader.readVarLong());
+      }
+
+      private void encode(WireWriter writer) {
+        writer.writeVarLong(shard);
+        writer.writeVarLong(version);
+        writer.writeVarLong(omittedIdCount);
+      }
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeByte(TYPE);
+      push.encode(writer);
+      writer.writeLong(bootId);
+      writer.writeList(omissions, Omission::encode);
+    }
+
+    @Override
+    public Lane lane() {
+      return push.lane();
+    }
+
+    @Override
+    public TrafficKind trafficKind() {
+      return push.trafficKind();
+    }
+
+    /** A release that was rolled back can get a push for its predecessor's filters. */
+    @Override
+    public boolean isIgnorable() {
+      return true;
+    }
+  }
+
   static BroadcastMessage decode(WireReader reader) {
     return decode(reader.readByte(), reader);
   }
@@ -267,6 +364,12 @@ public sealed interface BroadcastMessage extends Message {
               (Subscribe) decodeNested(reader, Subscribe.TYPE), reader.readBoolean());
       case AggregatedPush.TYPE ->
           new AggregatedPush(decodeNested(reader, Push.TYPE, Fragment.TYPE));
+      case FilterUpdate.TYPE -> new FilterUpdate(reader.readList(FilterUpdate.Change::decode));
+      case FilteredPush.TYPE ->
+          new FilteredPush(
+              (Push) decodeNested(reader, Push.TYPE),
+              reader.readLong(),
+              reader.readList(FilteredPush.Omission::decode));
       default -> throw new MalformedMessageException("unknown broadcast message type " + type);
     };
   }

@@ -45,6 +45,7 @@ public final class Disseminator implements StateMachine {
   private final Reassembler aggregatedReassembler = new Reassembler();
   private final List<Stripe> stripes = new ArrayList<>();
   private final ShardReceivers receivers;
+  private final LeafFiltering filtering;
   private final Backoff treeBackoff = Backoff.createAtMaximum();
   private RenewalListener renewalListener = (_, _, _) -> {};
   private long memberRevision = Long.MIN_VALUE;
@@ -89,6 +90,7 @@ public final class Disseminator implements StateMachine {
     for (int stripe = 0; stripe < context.getStripeCount(); stripe++) {
       stripes.add(new Stripe(stripe, context, receivers, upstreams));
     }
+    filtering = new LeafFiltering(self, context, relay, upstreams, receivers, stripes);
   }
 
   public void setRenewalListener(RenewalListener listener) {
@@ -99,7 +101,16 @@ public final class Disseminator implements StateMachine {
   public void onMessage(Peer sender, Message message, long nowNanos) {
     detectStall(nowNanos);
     switch (message) {
-      case BroadcastMessage.Push push -> acceptPush(sender, push, push.lane(), nowNanos);
+      case BroadcastMessage.Push push -> {
+        acceptPush(sender, push, push.lane(), nowNanos);
+        filtering.followPush(sender, push, nowNanos);
+      }
+      case BroadcastMessage.FilteredPush filtered -> {
+        BroadcastMessage.Push push = filtering.admitRows(sender, filtered, nowNanos);
+        acceptPush(sender, push, push.lane(), nowNanos);
+        filtering.followPush(sender, push, nowNanos);
+      }
+      case BroadcastMessage.FilterUpdate update -> relay.applyFilterUpdate(sender, update);
       case BroadcastMessage.Fragment fragment -> {
         BroadcastMessage.Push push = reassembler.add(sender, fragment, nowNanos);
         if (push != null) {
@@ -254,7 +265,8 @@ public final class Disseminator implements StateMachine {
   private void sendDigest(Peer prober, RepairMessage.Probe probe, long nowNanos) {
     DeltaSink sink = context.sink();
     boolean acceptsFollower =
-        relay.getSubscribers().size() < context.settings().fanout() + MAX_FOLLOWER_COUNT;
+        relay.getSubscribers().size() < context.settings().fanout() + MAX_FOLLOWER_COUNT
+            && !filtering.isActive(nowNanos);
     List<Integer> shards = context.listShards(probe.stripe(), probe.stripeCount());
     List<Long> ticks =
         shards.stream()

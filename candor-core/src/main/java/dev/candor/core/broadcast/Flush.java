@@ -2,8 +2,10 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.FrameFilter;
 import dev.candor.core.repair.FrameLog;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +17,19 @@ final class Flush {
   final boolean hasBulkRow;
 
   private @Nullable List<DeltaRow> rows;
+  private @Nullable IdentityHashMap<DeltaFrame, FrameFilter> frameFilters;
 
   Flush(List<DeltaFrame> frames, boolean hasBulkRow) {
     this.frames = frames;
     this.hasBulkRow = hasBulkRow;
+  }
+
+  /** Returns one instance for all subscribers that get {@code frame}. */
+  FrameFilter getFrameFilter(DeltaFrame frame) {
+    if (frameFilters == null) {
+      frameFilters = new IdentityHashMap<>();
+    }
+    return frameFilters.computeIfAbsent(frame, FrameFilter::new);
   }
 
   List<DeltaRow> getRows() {

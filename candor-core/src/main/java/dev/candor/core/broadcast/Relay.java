@@ -57,8 +57,8 @@ final class Relay implements StateMachine {
   boolean bypassesAggregators;
 
   final Feed feed;
+  final Network network;
   private final Peer self;
-  private final Network network;
   private final BroadcastSettings settings;
   private final Bundle bundle;
   private final Map<Address, Subscriber> subscribers = new LinkedHashMap<>();
@@ -138,11 +138,15 @@ final class Relay implements StateMachine {
   }
 
   /**
-   * Appends {@code row} to the log, and schedules its push.
+   * Appends {@code row} to the log, and schedules its push. A filtered row ends the shard's log.
    *
    * @param isBundled whether it may wait for the rows of other shards
    */
   void appendRow(DeltaRow row, boolean isBundled, long nowNanos) {
+    if (row.frame().isFiltered()) {
+      restartStream(row.shard(), nowNanos);
+      return;
+    }
     if (!feed.log.continuesHead(row)) {
       restartStream(row.shard(), nowNanos);
     }
@@ -160,6 +164,12 @@ final class Relay implements StateMachine {
    * As {@link #appendRow} for each row of a frame that continues the log and waits for no other.
    */
   void appendFrame(DeltaFrame frame, long nowNanos) {
+    if (frame.isFiltered()) {
+      for (int row = 0; row < frame.getRowCount(); row++) {
+        restartStream(frame.getShard(row), nowNanos);
+      }
+      return;
+    }
     feed.log.appendFrame(frame);
     bundleBytes += frame.estimateWireBytes();
     scheduleForwarding(nowNanos);
@@ -217,8 +227,22 @@ final class Relay implements StateMachine {
   }
 
   void addBackfill(DeltaRow row) {
-    feed.log.addBackfill(row);
-    flushDeadlineNanos = lastFlushNanos;
+    if (!row.frame().isFiltered()) {
+      feed.log.addBackfill(row);
+      flushDeadlineNanos = lastFlushNanos;
+    }
+  }
+
+  void applyFilterUpdate(Peer sender, BroadcastMessage.FilterUpdate update) {
+    Subscriber subscriber = subscribers.get(sender.address());
+    if (subscriber != null && subscriber.peer.bootId() == sender.bootId() && isLocal(sender)) {
+      subscriber.applyFilterUpdate(update);
+    }
+  }
+
+  /** Returns whether no other edge needs this one's rows. */
+  boolean isLeaf() {
+    return !isRelay && subscribers.isEmpty();
   }
 
   @Override

@@ -199,8 +199,12 @@ final class SourceSelector {
 
   void recordLargeRow(DeltaRow row, long nowNanos) {
     if (isStormRow(row) || FrameLog.isBulk(row)) {
-      stormEndNanos = nowNanos + Stamps.LEASE_NANOS;
+      recordStorm(nowNanos);
     }
+  }
+
+  void recordStorm(long nowNanos) {
+    stormEndNanos = nowNanos + Stamps.LEASE_NANOS;
   }
 
   /**

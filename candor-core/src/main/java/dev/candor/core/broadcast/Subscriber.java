@@ -71,6 +71,7 @@ final class Subscriber {
   private @Nullable Subscription[] subscriptionsByShard;
   private List<Subscription> subscriptions = List.of();
   private final Relay relay;
+  private @Nullable SubscriberFilters filters;
 
   /** By shard, the tick through which rows were sent. */
   private final long[] sentTicks;
@@ -151,6 +152,13 @@ final class Subscriber {
     } else {
       intervalNanos = isStandby ? Long.MAX_VALUE : relay.isLocal(peer) ? requestedNanos : 0;
     }
+  }
+
+  void applyFilterUpdate(BroadcastMessage.FilterUpdate update) {
+    if (filters == null) {
+      filters = new SubscriberFilters(peer.bootId(), sentTicks.length);
+    }
+    filters.applyUpdate(update);
   }
 
   /** Follows the cursors, or {@link Relay#bypassesAggregators}. */
@@ -291,7 +299,7 @@ final class Subscriber {
     }
     if (isCurrent() && !flush.hasBulkRow) {
       relay.feed.log.copyHeadTicks(sentTicks);
-      sendPush(relay.createPush(TrafficKind.DELTA, List.of(), flush.frames), nowNanos);
+      sendLivePush(relay.createPush(TrafficKind.DELTA, List.of(), flush.frames), flush, nowNanos);
       return;
     }
     List<DeltaRow> rows = flush.getRows();
@@ -311,7 +319,7 @@ final class Subscriber {
     if (!selected.isEmpty()) {
       List<DeltaFrame> selectedFrames =
           selected.size() == rows.size() ? flush.frames : FrameBuilder.packRows(selected);
-      sendPush(relay.createPush(TrafficKind.DELTA, chains, selectedFrames), nowNanos);
+      sendLivePush(relay.createPush(TrafficKind.DELTA, chains, selectedFrames), flush, nowNanos);
     }
   }
 
@@ -364,14 +372,29 @@ final class Subscriber {
     return !isWindowFull(nowNanos) && channel.isWritable(nowNanos);
   }
 
+  private void sendLivePush(Push push, Flush flush, long nowNanos) {
+    BroadcastMessage.FilteredPush filtered =
+        filters == null ? null : filters.filterPush(push, flush);
+    if (filtered == null) {
+      sendPush(push, nowNanos);
+    } else {
+      recordPush(filtered.push(), nowNanos);
+      relay.network.send(peer.address(), filtered);
+    }
+  }
+
   private void sendPush(Push push, long nowNanos) {
+    recordPush(push, nowNanos);
+    channel.send(push, nowNanos);
+  }
+
+  private void recordPush(Push push, long nowNanos) {
     int byteCount = push.estimateBytes();
     availableBytes -= byteCount;
     boolean isRepair = push.trafficKind() == TrafficKind.REPAIR;
     unacknowledgedRepairBytes += isRepair ? byteCount : 0;
     unacknowledgedPushes.add(new SentPush(push.sequence(), byteCount, isRepair, nowNanos));
     lastPushNanos = nowNanos;
-    channel.send(push, nowNanos);
   }
 
   private void addMissingChain(Subscription subscription, List<ShardChain> chains) {

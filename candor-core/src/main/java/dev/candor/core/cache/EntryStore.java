@@ -5,6 +5,7 @@ import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.Invalidator;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.delta.Delta;
+import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,6 +71,8 @@ public final class EntryStore implements Invalidator, HeldValues {
     // A miss is counted by the fetch that follows.
     if (found != null && found.currentThrough() >= tick) {
       logs.recordRead(shard, key);
+    } else {
+      state.getStream(shard).revokeFilter();
     }
     return found;
   }
@@ -95,7 +98,11 @@ public final class EntryStore implements Invalidator, HeldValues {
       logs.recordRead(shard, key);
       return install(key, logged);
     }
-    return cached != null && covers(cached, tick, isExact) ? cached : null;
+    if (cached != null && covers(cached, tick, isExact)) {
+      return cached;
+    }
+    state.getStream(shard).revokeFilter();
+    return null;
   }
 
   /**
@@ -210,6 +217,13 @@ public final class EntryStore implements Invalidator, HeldValues {
   @Override
   public void prepareRows(int rowCount) {
     filter.prefetchWords(rowCount);
+  }
+
+  @Override
+  public @Nullable KeySet listOpenIds(int shard, int maxCount) {
+    return logs.findLog(shard) != null || indexes[shard].getEntryCount() > maxCount
+        ? null
+        : KeySet.of(indexes[shard].listIds());
   }
 
   @Override

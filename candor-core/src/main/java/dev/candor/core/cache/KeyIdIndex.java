@@ -82,7 +82,11 @@ final class KeyIdIndex {
     }
   }
 
-  private int[] listIds() {
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  int[] listIds() {
     IntArrayList keyIds = new IntArrayList(entryCount, IntArrayList.DEFAULT_NULL_VALUE);
     for (Int2ObjectHashMap<Entry> segment : segments.values()) {
       segment.forEachInt((keyId, _) -> keyIds.addInt(keyId));

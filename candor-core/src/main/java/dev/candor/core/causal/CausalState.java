@@ -8,6 +8,7 @@ import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * An edge's position in every shard's stream: {@code received}, {@code applied}, the leases and the
@@ -24,6 +25,9 @@ public final class CausalState {
   /** No read waits for the scan of all leases, so it need not run in every poll. */
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  /** Rises after each change of a {@link ShardFilter}. */
+  final AtomicLong filterRevision = new AtomicLong();
+
   private final ShardStream[] streams;
   private final AppliedVector applied;
   private final DependencyHistory dependencies;
@@ -38,7 +42,8 @@ public final class CausalState {
   public CausalState(int shardCount, long startNanos) {
     streams = new ShardStream[shardCount];
     RecentDeltas.Logs logs = new RecentDeltas.Logs();
-    Arrays.setAll(streams, shard -> new ShardStream(logs, startNanos));
+    Arrays.setAll(
+        streams, shard -> new ShardStream(logs, new ShardFilter(filterRevision), startNanos));
     applied = new AppliedVector(streams);
     dependencies = new DependencyHistory(streams);
   }

@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,12 +46,16 @@ final class DeltaApplier {
   }
 
   /**
-   * Applies a frame without a gap. The arrays have the fields of a {@link Decision} for each row.
+   * Applies a frame without a gap. The arrays have the fields of a {@link Decision} for each row,
+   * and 0 for a row that changes nothing.
    */
   void applyFrame(DeltaFrame frame, long[] previousTicks, long[] stampsNanos, long nowNanos) {
     invalidator.prepareRows(stampsNanos.length);
     long idCount = 0;
     for (int index = 0; index < stampsNanos.length; index++) {
+      if (previousTicks[index] == 0) {
+        continue;
+      }
       DeltaRow row = frame.getRow(index);
       idCount +=
           applyRow(row, /* isGap= */ false, previousTicks[index], stampsNanos[index], nowNanos);
@@ -86,6 +91,25 @@ final class DeltaApplier {
     invalidator.invalidate(row.toDelta().withToTick(toTick));
     stream.missedTicks = missed.removeThrough(toTick);
     invalidationCount.setOpaque(invalidationCount.getPlain() + row.getIdCount());
+  }
+
+  /** Returns whether {@link #publishFilter} would list the IDs of {@code shard}. Thread-safe. */
+  boolean isFilterDue(int shard) {
+    ShardStream stream = state.getStream(shard);
+    return stream.filter.isDue(stream.receivedTick);
+  }
+
+  /** Lists the open IDs of {@code shard} as its filter, unless they exceed {@code maxCount}. */
+  void publishFilter(int shard, int maxCount) {
+    if (!isFilterDue(shard)) {
+      return;
+    }
+    KeySet openIds = invalidator.listOpenIds(shard, maxCount);
+    if (openIds == null) {
+      state.getStream(shard).revokeFilter();
+    } else {
+      state.getStream(shard).filter.publish(openIds);
+    }
   }
 
   private void finishRows(long idCount, long nowNanos) {

@@ -4,12 +4,14 @@ import dev.candor.core.causal.DeltaApplier.Decision;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.IdFilter;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.lease.Stamps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class DeltaReceiver implements DeltaSink {
 
   private List<Decision> decisions = new ArrayList<>();
   private long largeIdCount;
+  private final AtomicLong totalOmittedIdCount = new AtomicLong();
 
   /** Creates a receiver for the thread that owns {@code state}. */
   public DeltaReceiver(CausalState state, Invalidator invalidator, long startNanos) {
@@ -82,9 +85,9 @@ public final class DeltaReceiver implements DeltaSink {
     Arrays.fill(missedTicks, MissedTicks.NONE);
   }
 
-  /** Returns the key IDs in all rows that advanced a stream. Thread-safe. */
+  /** Returns the key IDs of all rows that advanced a stream, before any filter. Thread-safe. */
   public long getInvalidationCount() {
-    return applier.getInvalidationCount();
+    return applier.getInvalidationCount() + totalOmittedIdCount.get();
   }
 
   /** Takes {@code delta} as a push of one row. */
@@ -140,11 +143,16 @@ public final class DeltaReceiver implements DeltaSink {
     long[] rowStampsNanos = new long[frame.getRowCount()];
     for (int row = 0; row < rowStampsNanos.length; row++) {
       int shard = frame.getShard(row);
+      long toTick = frame.getToTick(row);
+      long stampNanos = combineStamps(stampsNanos[shard], frame.getStampNanos(row));
+      if (toTick == receivedTicks[shard] && stampNanos == stampsNanos[shard]) {
+        continue;
+      }
       previousTicks[row] = receivedTicks[shard];
-      receivedTicks[shard] = frame.getToTick(row);
-      stampsNanos[shard] = combineStamps(stampsNanos[shard], frame.getStampNanos(row));
-      rowStampsNanos[row] = stampsNanos[shard];
-      recordSeenRow(frame, row, shard, receivedTicks[shard]);
+      receivedTicks[shard] = toTick;
+      stampsNanos[shard] = stampNanos;
+      rowStampsNanos[row] = stampNanos;
+      recordSeenRow(frame, row, shard, toTick);
     }
     updates.addUpdate(
         applyNanos -> applier.applyFrame(frame, previousTicks, rowStampsNanos, applyNanos),
@@ -163,6 +171,39 @@ public final class DeltaReceiver implements DeltaSink {
       updates.addUpdate(
           _ -> applier.applyMissedRow(row), 1, row.getIdCount() > MAX_QUICK_ID_COUNT, nowNanos);
     }
+  }
+
+  @Override
+  public void requestFilters(DeltaFrame frame, long nowNanos) {
+    for (int row = 0; row < frame.getRowCount(); row++) {
+      int shard = frame.getShard(row);
+      if (frame.isLarge(row) && shard < receivedTicks.length && applier.isFilterDue(shard)) {
+        // A longer filter costs the parent more than the row costs both.
+        int maxCount = 2 * Math.min(frame.getRow(row).getIdCount(), IdFilter.MAX_ID_COUNT / 2);
+        updates.addUpdate(_ -> applier.publishFilter(shard, maxCount), 1, true, nowNanos);
+      }
+    }
+  }
+
+  @Override
+  public long getFilterRevision() {
+    return state.filterRevision.get();
+  }
+
+  @Override
+  public IdFilter getFilter(int shard) {
+    return state.getStream(shard).filter.getFilter();
+  }
+
+  @Override
+  public boolean acceptFilteredRows(int shard, long version, long toTick, long omittedIdCount) {
+    if (!state.getStream(shard).filter.acceptRows(version, toTick)) {
+      return false;
+    }
+    if (toTick > receivedTicks[shard]) {
+      totalOmittedIdCount.setOpaque(totalOmittedIdCount.getPlain() + omittedIdCount);
+    }
+    return true;
   }
 
   @Override
@@ -242,7 +283,6 @@ public final class DeltaReceiver implements DeltaSink {
   private boolean continuesStreams(DeltaFrame frame) {
     int previousShard = -1;
     long tick = 0;
-    long stampNanos = Stamps.NONE;
     for (int row = 0; row < frame.getRowCount(); row++) {
       int shard = frame.getShard(row);
       if (shard >= receivedTicks.length
@@ -254,16 +294,13 @@ public final class DeltaReceiver implements DeltaSink {
       if (shard != previousShard) {
         previousShard = shard;
         tick = receivedTicks[shard];
-        stampNanos = stampsNanos[shard];
       }
       long fromTick = frame.getFromTick(row);
       long toTick = frame.getToTick(row);
-      long nextStampNanos = combineStamps(stampNanos, frame.getStampNanos(row));
-      if (toTick > tick ? fromTick > tick : (fromTick != tick || nextStampNanos == stampNanos)) {
+      if (toTick > tick ? fromTick > tick : fromTick != tick) {
         return false;
       }
       tick = toTick;
-      stampNanos = nextStampNanos;
     }
     return true;
   }

@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.IdFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +33,27 @@ public interface DeltaSink {
 
   /**
    * Takes all rows of {@code frame} if each is of the current epoch, and either advances its
-   * shard's received tick without a gap or gives that tick a later stamp. Otherwise it changes
+   * shard's received tick without a gap or only renews that tick's stamp. Otherwise it changes
    * nothing.
    */
   boolean tryAcceptFrame(DeltaFrame frame, long nowNanos);
 
   /** Takes a row that may continue {@link #getMissedTick}. It advances no position and no lease. */
   void acceptMissedRow(DeltaRow row, long nowNanos);
+
+  /** Starts to list a filter for each shard with a large row in {@code frame} that can have one. */
+  void requestFilters(DeltaFrame frame, long nowNanos);
+
+  /** Returns a number that rises after each change of a {@link #getFilter}. */
+  long getFilterRevision();
+
+  IdFilter getFilter(int shard);
+
+  /**
+   * Returns whether rows through {@code toTick} may be offered, although they lack {@code
+   * omittedIdCount} IDs outside the filter {@code version}. They must not be relayed.
+   */
+  boolean acceptFilteredRows(int shard, long version, long toTick, long omittedIdCount);
 
   /** Passes the rows since the last call on to the cache, as one update. */
   void finishRows(long nowNanos);

@@ -5,6 +5,7 @@ import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The cache as the delta stream sees it. Each call precedes the publication of its tick. */
 public interface Invalidator {
@@ -32,6 +33,14 @@ public interface Invalidator {
 
   /** Announces {@code rowCount} rows, so that the cache can load its index ahead of them. */
   default void prepareRows(int rowCount) {}
+
+  /**
+   * Returns the ID of every version of {@code shard} that a delta could invalidate, or null if they
+   * may be more than {@code maxCount}.
+   */
+  default @Nullable KeySet listOpenIds(int shard, int maxCount) {
+    return null;
+  }
 
   /** Starts to drop every entry of a shard whose history an operator has replaced. */
   void dropShard(int shard);

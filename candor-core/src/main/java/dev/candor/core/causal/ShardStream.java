@@ -30,6 +30,7 @@ public final class ShardStream {
 
   final RecentDeltas recentDeltas;
   final ShardHistory history = new ShardHistory();
+  final ShardFilter filter;
 
   /** Null until a delta names commit times. */
   volatile @Nullable CommitTimeline timeline;
@@ -56,7 +57,8 @@ public final class ShardStream {
 
   private final long startNanos;
 
-  ShardStream(RecentDeltas.Logs logs, long startNanos) {
+  ShardStream(RecentDeltas.Logs logs, ShardFilter filter, long startNanos) {
+    this.filter = filter;
     this.recentDeltas = new RecentDeltas(logs);
     this.startNanos = startNanos;
   }
@@ -168,9 +170,18 @@ public final class ShardStream {
     return highestTick > receivedTick;
   }
 
-  /** Returns false only if no delta after {@code tick} has named {@code keyId}. */
+  /**
+   * Returns false only if no delta after {@code tick} has named {@code keyId}. It revokes the
+   * shard's filter, so the caller may then open a version until it releases the control lock.
+   */
   public boolean mayHaveChanged(int keyId, long tick) {
-    return recentDeltas.mayHaveChanged(keyId, tick);
+    revokeFilter();
+    return tick < filter.getFilteredTick() || recentDeltas.mayHaveChanged(keyId, tick);
+  }
+
+  /** Requires whole rows from now on, against which a fill can be checked. Thread-safe. */
+  public void revokeFilter() {
+    filter.revoke(receivedTick);
   }
 
   /** Keeps enough deltas from now on to check the fills of an origin. */

@@ -71,6 +71,9 @@ public final class DeltaFrame {
   /** The estimated size on the wire of the large sets and the fields. */
   private final int fieldBytes;
 
+  /** Whether rows may lack IDs that only other edges need. It is not encoded. */
+  private final boolean isFiltered;
+
   DeltaFrame(
       byte[] body,
       Columns columns,
@@ -78,6 +81,18 @@ public final class DeltaFrame {
       LargeKeySets largeSets,
       @Nullable RowFields[] fields,
       long baseStampNanos) {
+    this(body, columns, rowCount, largeSets, fields, baseStampNanos, /* isFiltered= */ false);
+  }
+
+  private DeltaFrame(
+      byte[] body,
+      Columns columns,
+      int rowCount,
+      LargeKeySets largeSets,
+      @Nullable RowFields[] fields,
+      long baseStampNanos,
+      boolean isFiltered) {
+    this.isFiltered = isFiltered;
     this.body = body;
     this.columns = columns;
     this.rowCount = rowCount;
@@ -164,7 +179,21 @@ public final class DeltaFrame {
 
   /** Returns a frame that shares this one's bytes. */
   public DeltaFrame withBaseStamp(long stampNanos) {
-    return new DeltaFrame(body, columns, rowCount, largeSets, fields, stampNanos);
+    return new DeltaFrame(body, columns, rowCount, largeSets, fields, stampNanos, isFiltered);
+  }
+
+  /** Returns a frame that shares this one's bytes, and {@linkplain #isFiltered is filtered}. */
+  public DeltaFrame markFiltered() {
+    return new DeltaFrame(body, columns, rowCount, largeSets, fields, baseStampNanos, true);
+  }
+
+  /** Returns whether a row may be complete only for this edge, and so must not be relayed. */
+  public boolean isFiltered() {
+    return isFiltered;
+  }
+
+  DeltaFrame withLargeSets(LargeKeySets sets) {
+    return new DeltaFrame(body, columns, rowCount, sets, fields, baseStampNanos, isFiltered);
   }
 
   public int getRowCount() {

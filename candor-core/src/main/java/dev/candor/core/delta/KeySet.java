@@ -153,6 +153,11 @@ public final class KeySet {
     return decodedIds != null;
   }
 
+  /** Returns the lowest ID of a set that is not empty. */
+  int getFirstId() {
+    return BlockHeader.decode(bytes, offset).firstId();
+  }
+
   /** Returns the IDs in ascending order. */
   public int[] toArray() {
     IntBuffer keyIds = IntBuffer.allocate(size);

@@ -39,6 +39,22 @@ final class LargeKeySets {
     return sets;
   }
 
+  /** Returns the table with a copy of each row's set in {@code keySets}. */
+  static LargeKeySets join(KeySet[] keySets) {
+    int totalBytes = 0;
+    for (KeySet keySet : keySets) {
+      totalBytes += keySet.getEncodedBytes();
+    }
+    LargeKeySets sets = new LargeKeySets(new byte[totalBytes], keySets.length);
+    for (int row = 0, offset = 0; offset < totalBytes; row++) {
+      int byteCount = keySets[row].getEncodedBytes();
+      System.arraycopy(keySets[row].bytes, keySets[row].offset, sets.bytes, offset, byteCount);
+      sets.setFields(row, offset, byteCount, keySets[row].size());
+      offset += byteCount;
+    }
+    return sets;
+  }
+
   /** Validates the set at {@code offset}, and assigns it to {@code row}. */
   void parseSet(int row, int offset, int byteCount) {
     addSet(row, KeySet.parseBytes(bytes, offset, byteCount));

@@ -8,6 +8,7 @@ import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.Dependencies;
 import dev.candor.core.delta.FrameBuilder;
+import dev.candor.core.delta.IdFilter;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.delta.Lineage;
 import dev.candor.core.node.Address;
@@ -53,6 +54,21 @@ class BroadcastMessageTest {
             new BroadcastMessage.PositionQuery(shard, shard + 1),
             new BroadcastMessage.PositionAnswer(shard, shard + 1, new Position(lineage, tick)),
             new BroadcastMessage.Referral(shard, addresses),
+            new BroadcastMessage.FilterUpdate(
+                List.of(
+                    new BroadcastMessage.FilterUpdate.Change(shard, IdFilter.NONE),
+                    new BroadcastMessage.FilterUpdate.Change(
+                        shard, new IdFilter(tick, KeySet.of(shard, 5_000))))),
+            new BroadcastMessage.FilteredPush(
+                new BroadcastMessage.Push(
+                    lane,
+                    kind,
+                    tick,
+                    List.of(),
+                    List.of(),
+                    List.of(FrameBuilder.createFrame(delta))),
+                -tick,
+                List.of(new BroadcastMessage.FilteredPush.Omission(shard, tick, tick + 1))),
             new BroadcastMessage.Fragment(kind, tick, ErasureCode.encode(payload).getLast()),
             new BroadcastMessage.AggregatedSubscribe(
                 new BroadcastMessage.Subscribe(tick, 0, false, List.of(cursor)), true),

@@ -94,6 +94,21 @@ class WholeFrameTest {
     assertThat(wholeFrameCount).isBetween(500, 1_700);
   }
 
+  /** An origin renews its tick while a commit runs, so most frames of 64 shards have such a row. */
+  @Test
+  void renewalWithoutALaterStampDoesNotSplitItsFrame() {
+    Edge edge = new Edge();
+    Lineage lineage = new Lineage(2, EPOCH, 0);
+    edge.receiver.acceptDelta(
+        new Delta(0, lineage, 0, 10, KeySet.EMPTY, Dependencies.NONE, START_NANOS), START_NANOS);
+    List<Object> state = edge.listState();
+    Delta renewal = new Delta(0, lineage, 10, 10, KeySet.EMPTY, Dependencies.NONE, START_NANOS);
+
+    assertThat(edge.receiver.tryAcceptFrame(FrameBuilder.createFrame(renewal), START_NANOS + 1))
+        .isTrue();
+    assertThat(edge.listState()).isEqualTo(state);
+  }
+
   /** Creates up to two rows a shard. About half of the frames have an irregular row. */
   private DeltaFrame createFrame(DeltaSink sink, long nowNanos) {
     List<DeltaRow> rows = new ArrayList<>();
