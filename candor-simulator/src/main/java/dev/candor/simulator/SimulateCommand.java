@@ -65,6 +65,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--aggregators", description = "Use aggregators, however few the shards.")
   boolean hasAggregators;
 
+  @Option(names = "--storms", description = "Also write large batches, which relays filter.")
+  boolean hasStorms;
+
   @Option(
       names = "--seeds",
       paramLabel = "N",
@@ -109,7 +112,8 @@ public final class SimulateCommand implements Callable<Integer> {
             profile,
             hasPages,
             hasDatabases,
-            hasAggregators);
+            hasAggregators,
+            hasStorms);
     boolean hasPassed = seedCount == 1 ? runSeed(scenario) : runSweep(scenario);
     return hasPassed ? 0 : 1;
   }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasPages whether clients also read and purge rendered pages
  * @param hasDatabases whether the writers commit to databases that the origins follow
  * @param hasAggregators whether gateways use aggregators; 2 more shards are drawn then
+ * @param hasStorms whether large batches make relays filter their pushes; 8 more edges are drawn
  */
 public record Scenario(
     long seed,
@@ -30,7 +31,8 @@ public record Scenario(
     @Nullable Profile profile,
     boolean hasPages,
     boolean hasDatabases,
-    boolean hasAggregators) {
+    boolean hasAggregators,
+    boolean hasStorms) {
 
   private static final long SHORT_GAP_MILLIS = 500;
 
@@ -45,7 +47,16 @@ public record Scenario(
       boolean hasPages,
       boolean hasDatabases) {
     this(
-        seed, edgeCount, regionCount, shardCount, duration, profile, hasPages, hasDatabases, false);
+        seed,
+        edgeCount,
+        regionCount,
+        shardCount,
+        duration,
+        profile,
+        hasPages,
+        hasDatabases,
+        false,
+        false);
   }
 
   public Scenario withSeed(long newSeed) {
@@ -58,7 +69,8 @@ public record Scenario(
         profile,
         hasPages,
         hasDatabases,
-        hasAggregators);
+        hasAggregators,
+        hasStorms);
   }
 
   /** Returns the command that repeats this run. */
@@ -72,13 +84,16 @@ public record Scenario(
         + (profile == null ? "" : " --faults " + profile.name().toLowerCase(Locale.ROOT))
         + (hasPages ? " --pages" : "")
         + (hasDatabases ? " --sql" : "")
-        + (hasAggregators ? " --aggregators" : "");
+        + (hasAggregators ? " --aggregators" : "")
+        + (hasStorms ? " --storms" : "");
   }
 
   ClusterSpec drawClusterSpec(Choices choices, Profile drawnProfile) {
-    int maxRegionCount = Math.min(4, Objects.requireNonNullElse(edgeCount, 4));
+    int maxRegionCount = Math.min(hasStorms ? 2 : 4, Objects.requireNonNullElse(edgeCount, 4));
     int regions = Objects.requireNonNullElse(regionCount, choices.drawInt(1, maxRegionCount));
-    int edges = Objects.requireNonNullElse(edgeCount, regions + choices.drawInt(1, 8));
+    int edges =
+        Objects.requireNonNullElse(
+            edgeCount, regions + choices.drawInt(1, 8) + (hasStorms ? 8 : 0));
     int shards =
         Objects.requireNonNullElse(
             shardCount, choices.drawElement(List.of(1, 2, 3, 3, 4)) + (hasAggregators ? 2 : 0));

@@ -101,6 +101,9 @@ public final class ScenarioRun {
     if (scenario.hasDatabases()) {
       workload.startPlainWriters();
     }
+    if (scenario.hasStorms()) {
+      workload.startStorms();
+    }
     if (scenario.hasPages()) {
       workload.startPageClients(profile == Profile.NONE);
     }

@@ -4,9 +4,12 @@ import dev.candor.client.Version;
 import dev.candor.core.fill.Value;
 import dev.candor.core.origin.Change;
 import dev.candor.core.origin.StoreKeys;
+import dev.candor.core.origin.WriteRequest;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.simulator.cluster.Cluster;
 import dev.candor.simulator.cluster.SimulatedEdge;
+import dev.candor.simulator.cluster.SimulatedShard;
+import dev.candor.simulator.engine.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +31,11 @@ import java.util.stream.Stream;
 final class Workload {
   private static final int MAX_CHAIN_LENGTH = 5;
   private static final int SESSION_VERSION_COUNT = 8;
+  private static final int STORM_BATCH_KEY_COUNT = 1_100;
+
+  /** During storms an edge gets reads in one such period of three, and filters in the others. */
+  private static final long READ_PERIOD_NANOS = 500 * Scheduler.MILLISECOND;
+
   private static final List<List<String>> KEY_SETS =
       List.of(
           findCollidingKeys(8, 2),
@@ -50,6 +59,7 @@ final class Workload {
 
   private List<String> latestChain = List.of();
   private double intensity = 1;
+  private boolean hasStorms;
 
   Workload(Cluster cluster, RecordingClient client, Choices choices) {
     this.cluster = cluster;
@@ -71,6 +81,25 @@ final class Workload {
     startArrivals(
         choices.drawElement(List.of(20, 200)),
         () -> client.writeKeys(List.of(createChange(drawKey(), List.of())), List.of(), _ -> {}));
+  }
+
+  /** Adds large batches of keys that nobody reads, each beside a write of a key that is read. */
+  void startStorms() {
+    hasStorms = true;
+    Map<SimulatedShard, List<Change>> batches = new HashMap<>();
+    startArrivals(
+        20,
+        () -> {
+          String key = drawKey();
+          SimulatedShard shard = cluster.getShardOf(key);
+          List<Change> batch = batches.computeIfAbsent(shard, this::createStormBatch);
+          if (shard.getDatabase() == null) {
+            shard.writeKeys(new WriteRequest(batch, List.of()), _ -> {});
+          } else {
+            shard.getDatabase().commitChanges(batch, List.of(), _ -> {});
+          }
+          client.writeKeys(List.of(createChange(key, List.of())), List.of(), _ -> {});
+        });
   }
 
   /** Adds readers and purgers of pages that are rendered from the same keys. */
@@ -136,8 +165,27 @@ final class Workload {
     return new Change(key, "", body);
   }
 
+  private List<Change> createStormBatch(SimulatedShard shard) {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "/storm/" + number)
+        .filter(key -> cluster.getShardOf(key).equals(shard))
+        .limit(STORM_BATCH_KEY_COUNT)
+        .map(key -> new Change(key, "", new byte[0]))
+        .toList();
+  }
+
+  private SimulatedEdge drawReadingEdge() {
+    List<SimulatedEdge> edges = cluster.getEdges();
+    if (!hasStorms || edges.size() < 3) {
+      return choices.drawElement(edges);
+    }
+    int group = (int) (cluster.getScheduler().getNowNanos() / READ_PERIOD_NANOS % 3);
+    return choices.drawElement(
+        edges.subList(edges.size() * group / 3, edges.size() * (group + 1) / 3));
+  }
+
   private void readRandomKeys() {
-    SimulatedEdge edge = choices.drawElement(cluster.getEdges());
+    SimulatedEdge edge = drawReadingEdge();
     List<String> requested = List.of(drawKey());
     boolean followsChain = !latestChain.isEmpty() && choices.drawChance(0.3);
     if (choices.drawChance(snapshotProbability)) {
@@ -156,7 +204,7 @@ final class Workload {
   }
 
   private void readRandomPage(PageWorkload pages) {
-    SimulatedEdge edge = choices.drawElement(cluster.getEdges());
+    SimulatedEdge edge = drawReadingEdge();
     SimulatedPage page = pages.drawPage();
     client.readThrough(
         (request, callback) -> pages.readPage(edge, page, request.after(), callback),

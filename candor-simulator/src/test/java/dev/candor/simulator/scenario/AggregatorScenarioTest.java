@@ -10,7 +10,7 @@ class AggregatorScenarioTest {
   @EnumSource(names = {"MIXED", "FAILOVER", "ROLLBACK"})
   void promisesHoldWithAggregators(Profile profile) {
     ScenarioReport report =
-        ScenarioRun.runScenario(new Scenario(1, 5, 2, 4, null, profile, false, false, true));
+        ScenarioRun.runScenario(new Scenario(1, 5, 2, 4, null, profile, false, false, true, false));
 
     assertThat(report.failures()).as(report.formatText()).isEmpty();
   }
