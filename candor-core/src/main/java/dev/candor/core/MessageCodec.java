@@ -12,6 +12,7 @@ import dev.candor.core.origin.OriginMessage;
 import dev.candor.core.page.PageMessage;
 import dev.candor.core.repair.RepairMessage;
 import dev.candor.core.replication.ReplicaMessage;
+import dev.candor.core.routes.RouteMessage;
 import dev.candor.core.status.StatusMessage;
 import dev.candor.core.wire.IgnoredMessage;
 import dev.candor.core.wire.MalformedMessageException;
@@ -83,6 +84,7 @@ public final class MessageCodec {
       case PAGE -> PageMessage.decode(reader);
       case LOOP -> LoopMessage.decode(reader);
       case REPLICAS -> ReplicaMessage.decode(reader);
+      case ROUTES -> RouteMessage.decode(reader);
       case FORWARDED -> decodeForwarded(reader);
       case IGNORED -> new IgnoredMessage();
     };

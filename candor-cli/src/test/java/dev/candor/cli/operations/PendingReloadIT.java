@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reload that an edge cannot apply restricts it meanwhile, and shows in its status. */
 @Timeout(120)
@@ -157,9 +156,6 @@ class PendingReloadIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nodes do not learn routes from each other",
-      withExceptions = AssertionError.class)
   void edgeWithoutASignalRefusesWhatItsNeighborHasClosed() throws Exception {
     String prefix = "region: missed\n" + jwtSettings;
     try (SeparateEdge missed = startEdge(prefix + PUBLIC_ROUTES);
@@ -175,7 +171,8 @@ class PendingReloadIT {
       await()
           .atMost(Duration.ofSeconds(60))
           .until(() -> missed.getAdmin("/cluster").body().contains("The routes differ"));
-      assertThat(missed.get(KEY).statusCode()).isNotEqualTo(200);
+      await().atMost(Duration.ofSeconds(60)).until(() -> missed.get(KEY).statusCode() == 401);
+      assertThat(missed.get("/news").body()).isEqualTo("public");
     }
   }
 

@@ -13,6 +13,9 @@ import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
 import dev.candor.core.replication.ReplicaGossip;
+import dev.candor.core.routes.RouteGossip;
+import dev.candor.core.routes.RouteVotes;
+import dev.candor.core.routes.RuleSet;
 import dev.candor.core.status.OriginLog;
 import dev.candor.core.status.StatusMessage;
 import dev.candor.core.status.SummaryTree;
@@ -20,8 +23,11 @@ import dev.candor.core.wire.Message;
 import dev.candor.core.wire.Protocol;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of an edge that receives, relays and renews the stream. It shares only a {@link
@@ -43,6 +49,7 @@ public final class EdgeStream implements StateMachine {
   private volatile Members members;
   private volatile BroadcastStatus status;
   private volatile List<List<Address>> detoursByShard;
+  private @Nullable RouteGossip routeGossip;
   private long nextPublicationNanos = Stamps.NONE;
 
   EdgeStream(
@@ -92,7 +99,7 @@ public final class EdgeStream implements StateMachine {
 
   public static boolean isStreamMessage(Message message) {
     return switch (message.protocol()) {
-      case CLOCK, BROADCAST, REPAIR, REPLICAS -> true;
+      case CLOCK, BROADCAST, REPAIR, REPLICAS, ROUTES -> true;
       default -> message instanceof StatusMessage.Summary;
     };
   }
@@ -108,6 +115,11 @@ public final class EdgeStream implements StateMachine {
    */
   public boolean tryApplyDeltas(long nowNanos) {
     return deltas.isQuick() && applier.test(nowNanos);
+  }
+
+  /** Starts the {@link RouteGossip}. Must precede the first message. */
+  public void shareRoutes(Supplier<RuleSet> ownRules, Consumer<RouteVotes> listener) {
+    routeGossip = new RouteGossip(Role.EDGE, network, ownRules, listener);
   }
 
   public SummaryTree getSummaries() {
@@ -130,11 +142,14 @@ public final class EdgeStream implements StateMachine {
       originLog.recordMessage(sender, nowNanos);
     }
     gossip.onMessage(sender, message, nowNanos);
+    if (routeGossip != null) {
+      routeGossip.onMessage(sender, message, nowNanos);
+    }
     if (message.protocol() == Protocol.CLOCK) {
       clocks.onMessage(sender, message, nowNanos);
     } else if (message instanceof StatusMessage.Summary(var summary)) {
       summaries.onSummary(sender, summary, nowNanos);
-    } else {
+    } else if (message.protocol() != Protocol.ROUTES) {
       disseminator.onMessage(sender, message, nowNanos);
     }
   }

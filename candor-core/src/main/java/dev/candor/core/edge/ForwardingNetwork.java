@@ -31,8 +31,11 @@ final class ForwardingNetwork implements Network {
   public void send(Address destination, Message message) {
     network.send(destination, message);
     Address forwarder = forwardersByOrigin.get(destination);
-    // The answer to a probe shows that the direct path works again.
-    if (forwarder != null && message.protocol() != Protocol.REPAIR) {
+    // The answer to a probe shows that the direct path works again. An earlier release cannot skip
+    // a forwarded route message.
+    if (forwarder != null
+        && message.protocol() != Protocol.REPAIR
+        && message.protocol() != Protocol.ROUTES) {
       network.send(forwarder, new ForwardedMessage(self, destination, message));
     }
   }

@@ -15,5 +15,6 @@ public enum Protocol {
   REPLICAS,
 
   /** The protocol of an {@link IgnoredMessage}. */
-  IGNORED
+  IGNORED,
+  ROUTES
 }

@@ -1,6 +1,9 @@
 package dev.candor.server.access;
 
+import dev.candor.core.node.Address;
 import dev.candor.core.node.Role;
+import dev.candor.core.routes.RouteVotes;
+import dev.candor.core.routes.RuleSet;
 import dev.candor.server.config.AccessConfig;
 import dev.candor.server.config.CollectionRules;
 import dev.candor.server.config.ConfigException;
@@ -79,6 +82,16 @@ public final class AccessControl implements AutoCloseable {
   /** The part of {@link #bodyPolicy} that belongs to {@link #routes}. */
   private BodyPolicy appliedBodyPolicy;
 
+  private final PeerRoutes peerRoutes = new PeerRoutes();
+
+  /** What other nodes restrict beyond {@link #routes}, or null. A request must pass that too. */
+  private volatile @Nullable PeerRestrictions peerRestrictions;
+
+  private AccessRules appliedRules;
+
+  /** The rules that other nodes are told: the pending ones, or else {@link #appliedRules}. */
+  private volatile RuleSet ruleSet;
+
   AccessControl(NodeConfig config, InstantSource clock) {
     AccessConfig access = config.access();
     routes = createTable(config.routes(), config.postgres());
@@ -87,6 +100,8 @@ public final class AccessControl implements AutoCloseable {
     new CollectionRules(config.routes(), postgres).checkAccess(allowsAnonymous);
     appliedBodyPolicy = new BodyPolicy(config.routes(), postgres, allowsAnonymous);
     bodyPolicy = appliedBodyPolicy;
+    appliedRules = AccessRules.create(config.routes(), postgres);
+    ruleSet = appliedRules.encode();
     ConfigException.require(
         !allowsAnonymous || config.isLoopbackOnly(),
         "access.allow_anonymous",
@@ -141,12 +156,19 @@ public final class AccessControl implements AutoCloseable {
         "access.jwt",
         "is needed for a route with access: jwt, and takes effect only with a restart");
     BodyPolicy newPolicy = new BodyPolicy(configs, reloadedPostgres, allowsAnonymous);
+    AccessRules newRules = createRules(configs, reloadedPostgres);
+    RuleSet newRuleSet = newRules.encode();
     commit.accept(
         () -> {
-          routes = newRoutes;
-          appliedBodyPolicy = newPolicy;
-          bodyPolicy = newPolicy;
-          pendingRoutes = null;
+          synchronized (this) {
+            routes = newRoutes;
+            appliedBodyPolicy = newPolicy;
+            bodyPolicy = newPolicy.withOriginSystemIds(peerRoutes.getOriginSystemIds());
+            pendingRoutes = null;
+            appliedRules = newRules;
+            ruleSet = newRuleSet;
+            peerRestrictions = peerRoutes.findRestrictions(newRules);
+          }
         });
   }
 
@@ -154,13 +176,37 @@ public final class AccessControl implements AutoCloseable {
    * Refuses what {@code configs} would refuse too, until {@link #replaceRoutes} succeeds. That
    * permits nothing new, so reads may be checked meanwhile.
    */
-  public void setPendingRoutes(List<RouteConfig> configs, @Nullable PostgresConfig postgres) {
-    bodyPolicy = new BodyPolicy(configs, postgres, allowsAnonymous, appliedBodyPolicy);
+  public synchronized void setPendingRoutes(
+      List<RouteConfig> configs, @Nullable PostgresConfig postgres) {
+    bodyPolicy =
+        new BodyPolicy(configs, postgres, allowsAnonymous, appliedBodyPolicy)
+            .withOriginSystemIds(peerRoutes.getOriginSystemIds());
+    ruleSet = createRules(configs, postgres).encode();
     pendingRoutes = createTable(configs, postgres);
     pendingRevision.incrementAndGet();
   }
 
-  /** Returns the number of completed calls of {@link #setPendingRoutes}. */
+  /** Returns the rules that this process's nodes tell the others. */
+  public RuleSet getRuleSet() {
+    return ruleSet;
+  }
+
+  /**
+   * Also refuses what a quorum of {@code votes} refuses. Reads may be checked meanwhile.
+   *
+   * @param node the node of this process that has collected them
+   */
+  public synchronized void setRouteVotes(Address node, RouteVotes votes) {
+    peerRoutes.setVotes(node, votes);
+    bodyPolicy = bodyPolicy.withOriginSystemIds(peerRoutes.getOriginSystemIds());
+    PeerRestrictions restrictions = peerRoutes.findRestrictions(appliedRules);
+    if (!Objects.equals(restrictions, peerRestrictions)) {
+      peerRestrictions = restrictions;
+      pendingRevision.incrementAndGet();
+    }
+  }
+
+  /** Returns the number of changes of the pending routes and of other nodes' restrictions. */
   public int getPendingRevision() {
     return pendingRevision.get();
   }
@@ -210,18 +256,18 @@ public final class AccessControl implements AutoCloseable {
     Runnable check =
         new Runnable() {
           private @Nullable RouteTable checkedRoutes;
-          private @Nullable RouteTable checkedPendingRoutes;
+          private int checkedRevision;
           private List<String> privateKeys = List.of();
 
           @Override
           @SuppressWarnings("ReferenceEquality")
           public void run() {
-            RouteTable pending = pendingRoutes;
-            if (checkedRoutes != routes || checkedPendingRoutes != pending) {
+            int revision = getPendingRevision();
+            if (checkedRoutes != routes || checkedRevision != revision) {
               originCheck.run();
               privateKeys = keys.stream().filter(key -> checkRead(key, headers) != null).toList();
               checkedRoutes = routes;
-              checkedPendingRoutes = pending;
+              checkedRevision = revision;
             } else if (!privateKeys.isEmpty()) {
               checkRead(privateKeys.getFirst(), headers);
             }
@@ -321,7 +367,11 @@ public final class AccessControl implements AutoCloseable {
         throw createPendingRefusal();
       }
     }
-    return principal;
+    PeerRestrictions peers = peerRestrictions;
+    return peers == null
+        ? principal
+        : peers.authorizeRequest(
+            principal, rules -> authorizePeerPage(rules, path, forwardedPath, authorization));
   }
 
   /** Returns a read's Authorization field, or without one its JWT cookie in the same form. */
@@ -440,7 +490,49 @@ public final class AccessControl implements AutoCloseable {
     RouteTable pending = pendingRoutes;
     String pendingPrincipal =
         pending == null ? null : checkStoredKey(pending, key, fields, authorization);
-    return principal == null ? pendingPrincipal : principal;
+    principal = principal == null ? pendingPrincipal : principal;
+    PeerRestrictions peers = peerRestrictions;
+    return peers == null
+        ? principal
+        : peers.authorizeRequest(
+            principal, rules -> authorizePeerKey(rules, key, fields, authorization));
+  }
+
+  /** A path that another node has never had a route for is open, since it may be new here. */
+  private @Nullable String authorizePeerPage(
+      PeerTable peer, String path, String forwardedPath, @Nullable String authorization) {
+    Route route = peer.routes.findRoute(path);
+    if ((route == null || !route.isProxied()) && peer.isFormerPage(path)) {
+      throw createNoRoute(path);
+    }
+    return route == null ? null : authorizePage(peer.routes, path, forwardedPath, authorization);
+  }
+
+  private @Nullable String authorizePeerKey(
+      PeerTable peer,
+      String key,
+      Function<AsciiString, @Nullable String> fields,
+      @Nullable String authorization) {
+    Route route = peer.routes.findRoute(key);
+    if (route != null && route.isProxied()) {
+      return route.isPrivate() || peer.isFormerKey(key)
+          ? authorizeWriter(route, key, fields)
+          : null;
+    }
+    if (route == null && peer.isFormerKey(key)) {
+      throw createNoRoute(key);
+    }
+    // Without the peer's collections, only this node's say which keys have one reading.
+    return routes.isShownMember(key)
+        ? authorizeReader(route, key, authorization)
+        : authorizeReadings(peer.routes, route, key, authorization);
+  }
+
+  /** With anonymous access, a path stays public when its route is removed. */
+  private synchronized AccessRules createRules(
+      List<RouteConfig> configs, @Nullable PostgresConfig postgres) {
+    AccessRules rules = AccessRules.create(configs, postgres);
+    return allowsAnonymous ? rules : rules.withFormerRoutes(appliedRules);
   }
 
   private @Nullable String checkStoredKey(

@@ -9,6 +9,7 @@ import dev.candor.server.config.PostgresConfig;
 import dev.candor.server.config.RouteConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class BodyPolicy {
    */
   private record Verdict(@Nullable String reason, Predicate<byte[]> hasListedColumns) {}
 
+  private final List<RouteConfig> routes;
+  private final @Nullable PostgresConfig postgres;
+  private final Map<Integer, Set<String>> originSystemIds;
   private final CollectionRules rules;
   private final @Nullable BodyPolicy other;
   private final ListedColumns columns;
@@ -47,11 +51,35 @@ public final class BodyPolicy {
       @Nullable PostgresConfig postgres,
       boolean allowsAnonymous,
       @Nullable BodyPolicy other) {
+    this(routes, postgres, allowsAnonymous, other, Map.of());
+  }
+
+  private BodyPolicy(
+      List<RouteConfig> routes,
+      @Nullable PostgresConfig postgres,
+      boolean allowsAnonymous,
+      @Nullable BodyPolicy other,
+      Map<Integer, Set<String>> originSystemIds) {
+    this.routes = routes;
+    this.postgres = postgres;
+    this.originSystemIds = originSystemIds;
     this.other = other;
     rules = new CollectionRules(routes, postgres);
     columns = new ListedColumns(postgres == null ? List.of() : postgres.tables());
-    sources = new RowSourcePolicy(routes, postgres, allowsAnonymous);
+    sources = new RowSourcePolicy(routes, postgres, allowsAnonymous, originSystemIds);
     this.allowsAnonymous = allowsAnonymous;
+  }
+
+  /** Returns this policy, given the PostgreSQL systems that the origins name for each shard. */
+  BodyPolicy withOriginSystemIds(Map<Integer, Set<String>> systemIds) {
+    return systemIds.equals(originSystemIds)
+        ? this
+        : new BodyPolicy(
+            routes,
+            postgres,
+            allowsAnonymous,
+            other == null ? null : other.withOriginSystemIds(systemIds),
+            systemIds);
   }
 
   /** Returns null unless these routes would leak a part of {@code value}. */

@@ -8,6 +8,7 @@ import dev.candor.server.config.RouteConfig;
 import dev.candor.server.config.TableAccess;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,15 @@ final class RowSourcePolicy {
   private final TableAccess access;
   private final CollectionRules rules;
   private final boolean allowsAnonymous;
+  private final Map<Integer, Set<String>> originSystemIds;
   private final Map<String, Boolean> resultsByContentType = new ConcurrentHashMap<>();
 
   RowSourcePolicy(
-      List<RouteConfig> routes, @Nullable PostgresConfig postgres, boolean allowsAnonymous) {
+      List<RouteConfig> routes,
+      @Nullable PostgresConfig postgres,
+      boolean allowsAnonymous,
+      Map<Integer, Set<String>> originSystemIds) {
+    this.originSystemIds = originSystemIds;
     access = new TableAccess(routes, postgres, allowsAnonymous);
     rules = new CollectionRules(routes, postgres);
     this.allowsAnonymous = allowsAnonymous;
@@ -52,7 +58,8 @@ final class RowSourcePolicy {
       return sources.stream()
           .allMatch(
               source ->
-                  access.listsTable(source) || (hasMembersReaders && access.keepsAccess(source)));
+                  access.listsTable(source, originSystemIds)
+                      || (hasMembersReaders && access.keepsAccess(source)));
     } catch (RuntimeException _) {
       // An earlier release let an HTTP write use any type.
       return false;

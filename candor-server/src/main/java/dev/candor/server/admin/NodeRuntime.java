@@ -2,6 +2,7 @@ package dev.candor.server.admin;
 
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Role;
+import dev.candor.core.routes.RouteVotes;
 import dev.candor.core.status.Configuration;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.RouteConfig;
@@ -60,6 +61,7 @@ public final class NodeRuntime implements AutoCloseable {
   NodeRuntime(NodeContext context, ManagedNode node) {
     this.context = context;
     this.node = resources.push(node);
+    resources.push(() -> context.access().setRouteVotes(context.self().address(), RouteVotes.NONE));
     resources.push(context.transport());
     statusSource =
         node.findStatusSource().orElseGet(() -> new OriginStatusSource(this::createReport));

@@ -2,8 +2,11 @@ package dev.candor.server.admin;
 
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.node.Topology;
+import dev.candor.core.routes.RouteGossip;
+import dev.candor.core.routes.RouteMessage;
 import dev.candor.core.status.StatusMessage;
 import dev.candor.core.wire.Message;
 import dev.candor.server.status.ClusterReport;
@@ -21,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Handles status messages, and passes every other message to the node's own state machine. JSON is
- * encoded and decoded on a worker thread, so that a status query never delays a delta.
+ * Handles status messages and an origin's route messages, and passes every other message to the
+ * node's own state machine. JSON is encoded and decoded on a worker thread, so that a status query
+ * never delays a delta.
  */
 final class StatusExchange implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusExchange.class);
@@ -33,6 +37,10 @@ final class StatusExchange implements StateMachine {
   private final Topology topology;
   private final Address address;
   private final StatusSource source;
+
+  /** Null at an edge, whose stream has its own. */
+  private final @Nullable RouteGossip routeGossip;
+
   private int queuedConversionCount;
   private @Nullable StatusRound round;
 
@@ -42,6 +50,14 @@ final class StatusExchange implements StateMachine {
     transport = context.transport();
     topology = context.topology();
     address = context.self().address();
+    routeGossip =
+        context.self().role() == Role.ORIGIN
+            ? new RouteGossip(
+                Role.ORIGIN,
+                transport,
+                context.access()::getRuleSet,
+                votes -> context.access().setRouteVotes(address, votes))
+            : null;
   }
 
   /** Starts a round, or joins the one in progress. */
@@ -64,7 +80,11 @@ final class StatusExchange implements StateMachine {
   @Override
   public void onMessage(Peer sender, Message message, long nowNanos) {
     source.observeMessage(sender, message, nowNanos);
+    if (routeGossip != null) {
+      routeGossip.onMessage(sender, message, nowNanos);
+    }
     switch (message) {
+      case RouteMessage _ -> {}
       case StatusMessage.Relayed relayed when !relayed.destination().equals(address) -> {
         if (relayed.source().equals(sender.address())) {
           transport.send(relayed.destination(), relayed);

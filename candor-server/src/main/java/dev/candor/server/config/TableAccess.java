@@ -5,6 +5,7 @@ import dev.candor.core.collection.RowSource;
 import dev.candor.core.collection.WildcardPattern;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +56,19 @@ public final class TableAccess {
 
   /**
    * Returns whether these settings map the table of {@code source}, in its database, to its keys.
+   *
+   * @param originSystemIds the systems that origins name for each shard. They apply to a shard for
+   *     which these settings name none
    */
-  public boolean listsTable(RowSource source) {
+  public boolean listsTable(RowSource source, Map<Integer, Set<String>> originSystemIds) {
     return tables.stream()
         .filter(table -> formatKeys(table).equals(source.keys()))
         .anyMatch(
             table ->
                 IntStream.range(0, databaseNames.size())
                     .filter(shard -> computeTableHash(table, shard) == source.tableHash())
-                    .mapToObj(this::getSystemId)
+                    .boxed()
+                    .flatMap(shard -> listSystemIds(shard, originSystemIds).stream())
                     .anyMatch(id -> id.isEmpty() || id.hashCode() == source.systemHash()));
   }
 
@@ -73,6 +78,11 @@ public final class TableAccess {
         rules.listReadersByRoute(source.keys(), allowsAnonymous);
     return readers.toString().hashCode() == source.accessHash()
         || hasOnlyReaders(readers, CollectionRules.WRITERS);
+  }
+
+  private Set<String> listSystemIds(int shard, Map<Integer, Set<String>> originSystemIds) {
+    String ownId = getSystemId(shard);
+    return ownId.isEmpty() ? originSystemIds.getOrDefault(shard, Set.of("")) : Set.of(ownId);
   }
 
   /** Omits the hosts, which change in a failover while the rows stay the same. */

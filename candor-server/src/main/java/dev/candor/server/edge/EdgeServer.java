@@ -121,6 +121,9 @@ public final class EdgeServer implements ManagedNode {
     prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
     EdgeMetrics.registerSettings(context.metrics(), config.region(), this::getConfiguration);
+    edgeStream.shareRoutes(
+        context.access()::getRuleSet,
+        votes -> context.access().setRouteVotes(context.self().address(), votes));
     edgeStream.getSummaries().setReadCountSource(keyHandler.getMetrics()::countReads);
     edgeStream.getSummaries().startReporting(this::getConfiguration);
     statusSource =

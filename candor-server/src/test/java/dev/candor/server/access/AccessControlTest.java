@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.node.Role;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -19,6 +20,9 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import dev.candor.core.node.Address;
+import dev.candor.core.routes.RouteVotes;
+import dev.candor.core.routes.RuleSet;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.RouteConfig;
 import dev.candor.server.http.ProblemException;
@@ -33,6 +37,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccessControlTest {
   private static final String WRITE_TOKEN = "write-token-0123456789";
@@ -597,6 +603,94 @@ class AccessControlTest {
 
     assertThat(getReadVerdict("/internal/report", null)).isEqualTo("503 reload_pending");
     assertThat(getReadVerdict("/news", null)).isEqualTo("allowed");
+  }
+
+  @Test
+  void routeThatHalfOfTheOriginsHaveMadePrivateNeedsItsJwt() throws Exception {
+    String routes =
+        "{path: '/a/{id}', access: ACCESS}, {path: '/page/{id}', access: ACCESS, upstream: 'http://localhost:1'}, {path: /**, access: public, upstream: 'http://localhost:1'}";
+    RuleSet closed = createPeerRules(routes.replace("ACCESS", "jwt"));
+    reloadRoutes(routes.replace("ACCESS", "public"));
+    RuleSet open = access.getRuleSet();
+    Runnable watchCheck = access.authorizeWatch(List.of("/a/alice"), new DefaultHttpHeaders());
+    List<String> paths = List.of("/a/alice", "/page/alice", "/PAGE/alice");
+    String token = signJwt(createClaims());
+
+    setVotes(Map.of(closed, 1, open, 2), Map.of(closed, 1));
+    assertThat(paths).map(path -> getReadVerdict(path, null)).containsOnly("allowed");
+
+    setVotes(Map.of(closed, 1, open, 1), Map.of());
+    assertThat(paths).map(path -> getReadVerdict(path, null)).containsOnly("401 missing_token");
+    assertThat(paths).map(path -> getReadVerdict(path, token)).containsOnly("allowed");
+    assertThat(getReadVerdict("/a/bob", token)).isEqualTo("403 claim_mismatch");
+    assertThat(getReadVerdict("/news", null)).isEqualTo("allowed");
+    assertThat(access.checkPath("/page/alice", "/page/alice", "Bearer " + token))
+        .isEqualTo("sub#alice");
+    assertThat(getVerdict(_ -> watchCheck.run(), null)).isEqualTo("401 missing_token");
+
+    setVotes(Map.of(open, 1), Map.of(closed, 2, open, 1));
+    assertThat(paths).map(path -> getReadVerdict(path, null)).containsOnly("401 missing_token");
+
+    setVotes(Map.of(open, 1), Map.of(closed, 2, open, 2));
+    assertThat(paths).map(path -> getReadVerdict(path, null)).containsOnly("allowed");
+  }
+
+  @Test
+  void nodesWithDifferentRoutesFormOneQuorumForThePathThatAllRestrict() {
+    String closed = "{path: '/a/{id}', access: jwt}, {path: '/%s/{id}', access: jwt}";
+    RuleSet first = createPeerRules(closed.formatted("b"));
+    RuleSet second = createPeerRules(closed.formatted("c"));
+    reloadRoutes("{path: /**, access: public}");
+    setVotes(Map.of(first, 1, second, 1, access.getRuleSet(), 1), Map.of());
+
+    assertThat(List.of("/a/alice", "/b/alice", "/c/alice"))
+        .map(path -> getReadVerdict(path, null))
+        .containsExactly("401 missing_token", "allowed", "allowed");
+  }
+
+  @Test
+  void routeThatOthersHaveRemovedIsRefusedAndOneThatTheyLackIsServed() {
+    String pages = "{path: /app/**, access: public, upstream: 'http://localhost:1'}";
+    String removed =
+        "{path: /old, access: public}, {path: /app/key, access: public}, {path: /page, access: public, upstream: 'http://localhost:1'}, ";
+    RuleSet peer = createPeerRules(removed + pages, pages);
+    reloadRoutes(
+        "{path: /new, access: public}, {path: /app/new, access: public}, " + removed + pages);
+    setVotes(Map.of(peer, 1), Map.of());
+
+    assertThat(List.of("/old", "/app/key", "/page"))
+        .map(path -> getReadVerdict(path, null))
+        .containsOnly("403 no_route");
+    assertThat(List.of("/new", "/app/new", "/app/page"))
+        .map(path -> getReadVerdict(path, null))
+        .containsOnly("allowed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One edge with stricter routes may have the only wrong file",
+      withExceptions = AssertionError.class)
+  void routeThatOnlyOneEdgeHasMadePrivateNeedsItsJwt() {
+    RuleSet closed = createPeerRules("{path: '/a/{id}', access: jwt}");
+    reloadRoutes("{path: '/a/{id}', access: public}");
+    setVotes(Map.of(access.getRuleSet(), 1), Map.of(closed, 1, access.getRuleSet(), 2));
+    assertThat(getReadVerdict("/a/alice", null)).isNotEqualTo("allowed");
+  }
+
+  /** Returns the rules of a node that has started with the first routes and reloaded the others. */
+  private RuleSet createPeerRules(String... history) {
+    String jwt = "access: {jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor}}\n";
+    try (AccessControl peer = createAccess(jwt + "routes: [" + history[0] + "]")) {
+      for (String routes : history) {
+        peer.replaceRoutes(
+            ConfigLoader.parse("routes: [" + routes + "]").routes(), null, Runnable::run);
+      }
+      return peer.getRuleSet();
+    }
+  }
+
+  private void setVotes(Map<RuleSet, Integer> originCounts, Map<RuleSet, Integer> edgeCounts) {
+    access.setRouteVotes(new Address("edge", 1), RouteVotes.create(originCounts, edgeCounts, Role.EDGE));
   }
 
   private AccessControl createAccess(String yaml) {

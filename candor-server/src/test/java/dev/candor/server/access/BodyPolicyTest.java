@@ -2,21 +2,25 @@ package dev.candor.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.candor.core.node.Role;
 import dev.candor.client.Version;
 import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.collection.CollectionType;
 import dev.candor.core.collection.RowSource;
 import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.fill.Value;
+import dev.candor.core.node.Address;
+import dev.candor.core.routes.RouteVotes;
+import dev.candor.core.routes.RuleSet;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.NodeConfig;
 import dev.candor.server.config.TableAccess;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BodyPolicyTest {
   private final NodeConfig config =
@@ -135,12 +139,19 @@ class BodyPolicyTest {
     assertThat(isUserRowPermitted(access, settings)).isEqualTo(isPermitted);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Without system_identifiers, the edge's file is the same as after a failover to b",
-      withExceptions = AssertionError.class)
-  void tableOfAnUnnamedSystemOpensNoRow() {
-    assertThat(isUserRowPermitted("public", "shards: ['jdbc:postgresql://b/db']")).isFalse();
+  @ParameterizedTest
+  @CsvSource({"2, false", "1, true"})
+  void tableOfAnUnnamedSystemOpensOnlyRowsOfTheSystemThatOriginsName(
+      int systemId, boolean isPermitted) {
+    String shards = "shards: ['jdbc:postgresql://b/db']";
+    String originSettings = shards + ", system_identifiers: {0: %d}".formatted(systemId);
+    NodeConfig origin = parseUserSettings("public", originSettings);
+    RuleSet originRules = AccessRules.create(origin.routes(), origin.postgres()).encode();
+    try (AccessControl edge = AccessControl.create(parseUserSettings("public", shards))) {
+      edge.setRouteVotes(
+          new Address("edge", 1), RouteVotes.create(Map.of(originRules, 1), Map.of(), Role.EDGE));
+      assertThat(isUserRowPermitted(edge.getBodyPolicy())).isEqualTo(isPermitted);
+    }
   }
 
   /**
@@ -148,17 +159,23 @@ class BodyPolicyTest {
    * name.
    */
   private static boolean isUserRowPermitted(String access, String postgresSettings) {
-    NodeConfig edge =
-        ConfigLoader.parse(
-            """
-            routes: [{path: '/users/{id}/**', access: %s}]
-            postgres: {%s, tables: [{table: users, key: '/users/{id}'}]}
-            """
-                .formatted(access, postgresSettings));
+    NodeConfig edge = parseUserSettings(access, postgresSettings);
+    return isUserRowPermitted(new BodyPolicy(edge.routes(), edge.postgres(), false));
+  }
+
+  private static boolean isUserRowPermitted(BodyPolicy policy) {
     var row =
         new Value(new Version(0, 1, 0), createUserSource().formatType(), new byte[] {'{', '}'});
-    return new BodyPolicy(edge.routes(), edge.postgres(), false).findRefusal("/users/1", row)
-        == null;
+    return policy.findRefusal("/users/1", row) == null;
+  }
+
+  private static NodeConfig parseUserSettings(String access, String postgresSettings) {
+    return ConfigLoader.parse(
+        """
+        routes: [{path: '/users/{id}/**', access: %s}]
+        postgres: {%s, tables: [{table: users, key: '/users/{id}'}]}
+        """
+            .formatted(access, postgresSettings));
   }
 
   private static RowSource createUserSource() {
