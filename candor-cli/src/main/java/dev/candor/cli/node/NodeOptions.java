@@ -152,6 +152,7 @@ final class NodeOptions {
   /** Reads the settings of the start. From then on, SIGHUP reads them again. */
   ConfigLoader createLoader(Role role) throws IOException {
     if (reloadSignal == null) {
+      configureDnsCache(role);
       reloadSignal = new ReloadSignal(() -> readSources(role));
     }
     return readSources(role);
@@ -196,9 +197,13 @@ final class NodeOptions {
     return loaded;
   }
 
-  /** The JDK's defaults keep an old address for 30 s, and forget a good one when DNS is down. */
-  private static void configureDnsCache() {
-    Security.setProperty("networkaddress.cache.ttl", "2");
+  /**
+   * The JDK's defaults keep an old address for 30 s, and forget a good one when DNS is down. An
+   * edge has only the cache of {@code HostAddresses}. The JDK reads these properties at its first
+   * lookup.
+   */
+  private static void configureDnsCache(Role role) {
+    Security.setProperty("networkaddress.cache.ttl", role == Role.EDGE ? "0" : "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Security.setProperty("networkaddress.cache.stale.ttl", "86400");
   }
@@ -212,7 +217,6 @@ final class NodeOptions {
         linkTableFile == null || (supervised && configs.getFirst().isLoopbackOnly()),
         "--link-table",
         "faults can be injected only under 'candor cluster up'");
-    configureDnsCache();
     SupervisorChannel channel = new SupervisorChannel(linkTableFile);
     if (supervised) {
       channel.startReading();

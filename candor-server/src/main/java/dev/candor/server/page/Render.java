@@ -43,6 +43,9 @@ final class Render implements UpstreamCall.Listener {
   /** A body that ends within this time is sent from the cache, with its length and an ETag. */
   private static final long STREAM_DELAY_MILLIS = 50;
 
+  /** Bounds how long a former deployment's page outlives the failure of its upstream's lookups. */
+  private static final long UNCONFIRMED_LIFETIME_MILLIS = 1_000;
+
   private final PageServices services;
   private final RoutedRequest routed;
   private final @Nullable PageRequest request;
@@ -222,6 +225,12 @@ final class Render implements UpstreamCall.Listener {
     }
   }
 
+  /** The page will cover each purge up to {@link #ticks}, which may follow a move of the name. */
+  @Override
+  public boolean needsCurrentAddress() {
+    return request != null;
+  }
+
   /** The wait for a permit and a connection is no part of the response's age. */
   @Override
   public void onConnected(UpstreamCall connected) {
@@ -354,7 +363,9 @@ final class Render implements UpstreamCall.Listener {
     }
     List<Field> fields = PageFields.toStored(headers);
     int status = response.status().code();
+    boolean hasCurrentAddress = Objects.requireNonNull(call).hasCurrentAddress();
     return bytes -> {
+      long ageMillis = computeAgeMillis(headers);
       List<String> keyNames =
           services.router().dependsOnOmittedPort(shared, headers, bytes)
               ? Stream.concat(varyNames.stream(), Stream.of("host")).distinct().sorted().toList()
@@ -364,13 +375,15 @@ final class Render implements UpstreamCall.Listener {
               shared.getVariantKey(shared.key(), keyNames),
               keyNames,
               dependencies,
-              lifetimeMillis.getAsLong(),
+              hasCurrentAddress
+                  ? lifetimeMillis.getAsLong()
+                  : Math.min(lifetimeMillis.getAsLong(), ageMillis + UNCONFIRMED_LIFETIME_MILLIS),
               status,
               fields,
               bytes,
               isSharedWithCookies,
               bytes.length > services.getConfig().maxPageSize().bytes()),
-          computeAgeMillis(headers));
+          ageMillis);
     };
   }
 

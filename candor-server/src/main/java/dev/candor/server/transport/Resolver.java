@@ -5,17 +5,17 @@ import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The IP addresses of one link's host. Lookups run off the mesh thread, with the system's resolver
- * and the JDK's cache.
+ * and {@link HostAddresses} as their cache.
  *
  * <p>A failed dial moves on to the host's next address. They are sorted, so that edges whose seed
  * is a name with many addresses meet at one of them, in whatever order DNS lists them.
@@ -90,13 +90,13 @@ final class Resolver {
     selectedIndex++;
   }
 
-  /** Blocks, and returns no address if the lookup fails. */
+  /** Blocks, and returns no address if no lookup has succeeded yet. */
   static List<InetAddress> lookUpAddresses(Address address) {
     try {
-      return Arrays.stream(InetAddress.getAllByName(address.host()))
+      return HostAddresses.getShared(address.host()).resolve().join().stream()
           .sorted(Comparator.comparing(InetAddress::getAddress, ADDRESS_ORDER))
           .toList();
-    } catch (UnknownHostException _) {
+    } catch (CompletionException _) {
       return List.of();
     }
   }

@@ -1,6 +1,7 @@
 package dev.candor.server.upstream;
 
 import dev.candor.core.node.Address;
+import dev.candor.server.transport.HostAddresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,11 @@ public final class UpstreamCall {
    * Receives exactly one of {@link #onResponse} and {@link #onFailure}, unless it cancels first.
    */
   public interface Listener {
+    /** Returns whether the call waits for a lookup of the host that begins after it. */
+    default boolean needsCurrentAddress() {
+      return false;
+    }
+
     /** The request's head is written. Unless it is a full request, its body may follow now. */
     default void onConnected(UpstreamCall call) {}
 
@@ -63,6 +69,7 @@ public final class UpstreamCall {
   private final Duration responseTimeout;
   private final Duration bodyTimeout;
   private final Listener listener;
+  private final CompletableFuture<Boolean> lookup;
   private RequestLimiter.@Nullable Ticket ticket;
   private @Nullable Channel channel;
   private @Nullable Future<?> timeout;
@@ -82,7 +89,9 @@ public final class UpstreamCall {
       ConnectionPool pool,
       Duration responseTimeout,
       Duration bodyTimeout,
-      Listener listener) {
+      Listener listener,
+      CompletableFuture<Boolean> lookup) {
+    this.lookup = lookup;
     this.request = request;
     this.loop = loop;
     this.pool = pool;
@@ -118,6 +127,11 @@ public final class UpstreamCall {
         || (isHeadSent
             && !HttpUtil.isTransferEncodingChunked(request)
             && sentBodyBytes >= HttpUtil.getContentLength(request, 0L));
+  }
+
+  /** Returns whether the server's address is from a lookup that began after this call did. */
+  public boolean hasCurrentAddress() {
+    return lookup.getNow(false);
   }
 
   public boolean isHeadSent() {
@@ -202,7 +216,11 @@ public final class UpstreamCall {
     if (!isEnded) {
       isGranted = true;
       restartTimeout(responseTimeout);
-      pool.acquireChannel(this::onAcquired);
+      if (lookup.isDone()) {
+        pool.acquireChannel(this::onAcquired);
+      } else {
+        var _ = lookup.thenRunAsync(() -> pool.acquireChannel(this::onAcquired), loop);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import dev.candor.core.node.Address;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
+import dev.candor.server.transport.HostAddresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UpstreamServer {
   private static final int MAX_WAITING_COUNT = 4_096;
+  private static final CompletableFuture<Boolean> UNCONFIRMED =
+      CompletableFuture.completedFuture(false);
 
   private final URI url;
   private final String pathPrefix;
@@ -95,7 +99,8 @@ public final class UpstreamServer {
             pools.computeIfAbsent(loop, this::createPool),
             responseTimeout,
             config.bodyTimeout(),
-            listener);
+            listener,
+            listener.needsCurrentAddress() ? hostAddresses.requestLookup() : UNCONFIRMED);
     loop.execute(() -> call.start(limiter, path));
     return call;
   }

@@ -15,6 +15,11 @@ final class TestRequests {
 
   /** Returns the status code, or the name of the failure. */
   static CompletableFuture<String> sendGet(UpstreamServer server, EventLoop loop) {
+    return sendGet(server, loop, false);
+  }
+
+  static CompletableFuture<String> sendGet(
+      UpstreamServer server, EventLoop loop, boolean needsCurrentAddress) {
     var outcome = new CompletableFuture<String>();
     server.send(
         new DefaultFullHttpRequest(
@@ -22,6 +27,11 @@ final class TestRequests {
         Duration.ofSeconds(20),
         loop,
         new UpstreamCall.Listener() {
+          @Override
+          public boolean needsCurrentAddress() {
+            return needsCurrentAddress;
+          }
+
           @Override
           public void onInterim(HttpResponse head) {}
 

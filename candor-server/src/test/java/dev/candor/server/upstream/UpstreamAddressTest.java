@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
+import dev.candor.server.transport.HostAddresses;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -17,9 +18,11 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +73,38 @@ class UpstreamAddressTest {
     advanceClock(Duration.ofSeconds(1));
 
     assertThat(sendRequests(2)).containsOnly("202");
+  }
+
+  @Test
+  void renderRightAfterAMoveUsesTheNewAddress() {
+    assertThat(sendRequests(1)).containsOnly("201");
+
+    setAddresses(2);
+
+    assertThat(TestRequests.sendGet(server, loops.next(), true).join()).isEqualTo("202");
+  }
+
+  @Test
+  void requestsDuringALookupShareTheNextOne() {
+    var answers = new LinkedBlockingQueue<CompletableFuture<InetAddress[]>>();
+    var addresses =
+        new HostAddresses(
+            "app.test",
+            _ -> {
+              var answer = new CompletableFuture<InetAddress[]>();
+              answers.add(answer);
+              return answer.join();
+            },
+            nowNanos::get);
+    CompletableFuture<Boolean> first = addresses.requestLookup();
+    CompletableFuture<Boolean> second = addresses.requestLookup();
+    assertThat(second).isNotSameAs(first);
+
+    await().until(answers::poll, Objects::nonNull).complete(new InetAddress[] {getAddress(1)});
+    await().until(answers::poll, Objects::nonNull).completeExceptionally(new IOException());
+
+    assertThat(second.join()).isFalse();
+    assertThat(addresses.resolve().join()).containsExactly(getAddress(1));
   }
 
   @Test

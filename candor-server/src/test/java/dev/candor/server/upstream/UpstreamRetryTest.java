@@ -8,6 +8,7 @@ import dev.candor.server.config.ByteSize;
 import dev.candor.server.config.PagesConfig;
 import dev.candor.server.config.Ports;
 import dev.candor.server.transport.EventLoops;
+import dev.candor.server.transport.HostAddresses;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;

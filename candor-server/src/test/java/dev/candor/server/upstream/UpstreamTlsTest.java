@@ -8,6 +8,7 @@ import dev.candor.server.config.ConfigLoader;
 import dev.candor.server.config.Ports;
 import dev.candor.server.security.CertificateAuthority;
 import dev.candor.server.transport.EventLoops;
+import dev.candor.server.transport.HostAddresses;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
