@@ -89,16 +89,26 @@ class CollectionAccessIT {
         edge.writeSettings("region: other\n" + Files.readString(config));
         edge.sendSighup();
         await().until(() -> edge.readLog().contains("Reloaded 7 routes"));
+        // The origin's routes hold at the edge until it has the new ones too.
+        assertThat(List.of("/books/A", "/carts/alice", "/users/1/1", "/teams/1", "/people/1"))
+            .map(key -> edge.get(key).statusCode())
+            .containsOnly(401);
+
+        // A reload replaces an origin's routes, but not its tables.
+        ClusterManifest.Node origin = nodes.getOrigin(0);
+        Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + origin.pid()));
+        await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 7 routes"));
+        await()
+            .atMost(PostgresCluster.TIMEOUT)
+            .failFast(() -> edge.get("/carts/alice").body().contains("secret"))
+            .until(() -> edge.get("/carts/alice").statusCode() == 404);
         assertSoftly(
             softly -> {
-              for (String key :
-                  List.of("/books/A", "/carts/alice", "/users/1/1", "/teams/1", "/people/1")) {
+              for (String key : List.of("/books/A", "/users/1/1", "/teams/1", "/people/1")) {
                 softly.check(() -> assertRefusedOnEveryPath(edge, key));
               }
             });
 
-        // A reload replaces an origin's routes, but not its tables.
-        ClusterManifest.Node origin = nodes.getOrigin(0);
         await()
             .atMost(PostgresCluster.TIMEOUT)
             .untilAsserted(
@@ -107,8 +117,6 @@ class CollectionAccessIT {
                   assertThat(nodes.getAdmin(origin, "/cluster").body())
                       .contains("reads refused in other", "row_withheld", "\"failing\"");
                 });
-        Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + origin.pid()));
-        await().until(() -> nodes.readLog(origin.name()).contains("Reloaded 7 routes"));
         assertRefused(nodes.get(origin, "/books/A"));
         assertRefused(nodes.get(origin, "/users/1/1"));
         assertRefused(nodes.get(origin, "/people/1"));

@@ -25,7 +25,8 @@ public record RouteVotes(Tally origins, Tally edges) {
     int edgeCount = sumCounts(edgeCounts) + (ownRole == Role.EDGE ? 1 : 0);
     return new RouteVotes(
         new Tally(originCounts, Math.max(1, Math.ceilDiv(sumCounts(originCounts), 2))),
-        new Tally(edgeCounts, Math.max(originCounts.isEmpty() ? 1 : 2, Math.ceilDiv(edgeCount, 2))));
+        new Tally(
+            edgeCounts, Math.max(originCounts.isEmpty() ? 1 : 2, Math.ceilDiv(edgeCount, 2))));
   }
 
   private static int sumCounts(Map<RuleSet, Integer> counts) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.candor.core.node.Role;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -21,6 +20,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Role;
 import dev.candor.core.routes.RouteVotes;
 import dev.candor.core.routes.RuleSet;
 import dev.candor.server.config.ConfigLoader;
@@ -690,7 +690,8 @@ class AccessControlTest {
   }
 
   private void setVotes(Map<RuleSet, Integer> originCounts, Map<RuleSet, Integer> edgeCounts) {
-    access.setRouteVotes(new Address("edge", 1), RouteVotes.create(originCounts, edgeCounts, Role.EDGE));
+    access.setRouteVotes(
+        new Address("edge", 1), RouteVotes.create(originCounts, edgeCounts, Role.EDGE));
   }
 
   private AccessControl createAccess(String yaml) {

@@ -2,7 +2,6 @@ package dev.candor.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.candor.core.node.Role;
 import dev.candor.client.Version;
 import dev.candor.core.collection.CollectionDefinition;
 import dev.candor.core.collection.CollectionType;
@@ -10,6 +9,7 @@ import dev.candor.core.collection.RowSource;
 import dev.candor.core.collection.WildcardPattern;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Address;
+import dev.candor.core.node.Role;
 import dev.candor.core.routes.RouteVotes;
 import dev.candor.core.routes.RuleSet;
 import dev.candor.server.config.ConfigLoader;
