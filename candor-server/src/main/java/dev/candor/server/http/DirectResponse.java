@@ -3,6 +3,7 @@ package dev.candor.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -20,6 +21,10 @@ public final class DirectResponse {
   public static final int MAX_HEAD_BYTES = 8 << 10;
 
   private static final int FINAL_FIELDS_BYTES = 128;
+
+  /** Bounds a whole response, also if gzip has made its body slightly longer. */
+  static final int MAX_BYTES = MAX_HEAD_BYTES + FINAL_FIELDS_BYTES + MAX_BODY_BYTES;
+
   private static final byte[] CONTENT_LENGTH = encodeFragment("content-length: ");
   private static final byte[] DATE = encodeFragment("date: ");
   private static final byte[] NO_BODY = {};
@@ -34,9 +39,11 @@ public final class DirectResponse {
   private ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
   private @Nullable ByteBuf encoded;
   private byte @Nullable [] queuedBytes;
+  private byte @Nullable [] streamBody;
   private @Nullable DirectRequest request;
   private @Nullable DirectQueue queue;
   private boolean mustWait;
+  private boolean isForStream;
   private boolean isDeferred;
   private @Nullable String cacheStatus;
 
@@ -86,6 +93,10 @@ public final class DirectResponse {
 
   /** Adds the body to a head that has its own Content-Length and Date. */
   public void finishVerbatim(byte[] body) {
+    if (isForStream) {
+      streamBody = body;
+      return;
+    }
     append(LINE_END);
     if (mustWait) {
       byte[] bytes = new byte[headLength + body.length];
@@ -104,12 +115,17 @@ public final class DirectResponse {
   }
 
   public boolean isFinished() {
-    return encoded != null || queuedBytes != null;
+    return encoded != null || queuedBytes != null || streamBody != null;
+  }
+
+  /** Returns false for HTTP/2, where a response that is not finished at once needs an exchange. */
+  public boolean canDefer() {
+    return !isForStream;
   }
 
   /**
    * Leaves the response to a later call, in place of a {@code finish} method. Returns null if the
-   * event loop is overloaded; the handler then refuses the request.
+   * event loop is overloaded; the handler then refuses the request. Requires {@link #canDefer}.
    */
   public @Nullable DeferredResponse tryDefer() {
     DeferredResponse deferred =
@@ -149,9 +165,27 @@ public final class DirectResponse {
     headLength = 0;
     encoded = null;
     queuedBytes = null;
+    streamBody = null;
     mustWait = true;
+    isForStream = false;
     isDeferred = false;
     cacheStatus = CandorHeaders.HIT_STATUS;
+  }
+
+  /** Prepares a response for {@link #toHttp2Headers} and {@link #takeStreamBody}. */
+  void resetForStream() {
+    resetForQueue();
+    isForStream = true;
+  }
+
+  Http2Headers toHttp2Headers() {
+    return Http2Heads.convertResponse(head, headLength);
+  }
+
+  byte[] takeStreamBody() {
+    byte[] body = Objects.requireNonNull(streamBody, "the response is not finished");
+    streamBody = null;
+    return body;
   }
 
   boolean isDeferred() {
@@ -178,8 +212,7 @@ public final class DirectResponse {
 
   private ByteBuf allocateBuffer(int byteCount) {
     if (sharedBuffer == null) {
-      sharedBuffer =
-          Unpooled.directBuffer(head.length + MAX_BODY_BYTES, head.length + MAX_BODY_BYTES);
+      sharedBuffer = Unpooled.directBuffer(MAX_BYTES, MAX_BYTES);
     }
     return sharedBuffer.refCnt() == 1
         ? sharedBuffer.retain().clear()

@@ -13,9 +13,9 @@ public interface HttpHandler {
   void handle(HttpExchange exchange);
 
   /**
-   * Optionally answers a plain HTTP/1.1 GET, exactly as {@link #handle} would. If it returns
-   * without finishing or deferring {@code response}, the request goes to {@code handle}. It must
-   * not throw, nor keep its arguments.
+   * Optionally answers a plain GET, exactly as {@link #handle} would. If it returns without
+   * finishing or deferring {@code response}, the request goes to {@code handle}. It must not throw,
+   * nor keep its arguments.
    */
   default void respondDirectly(DirectRequest request, DirectResponse response) {}
 

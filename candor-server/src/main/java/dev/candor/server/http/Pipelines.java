@@ -155,9 +155,11 @@ record Pipelines(ServerState server, HttpHandler handler) {
             server.getOptions(),
             channel,
             () ->
-                codec.connection().numActiveStreams() == 0
-                    ? ClientTimer.Wait.NEXT_REQUEST
-                    : ClientTimer.Wait.HANDLER);
+                codec.connection().numActiveStreams() > 0
+                    ? ClientTimer.Wait.HANDLER
+                    : channel.isWritable()
+                        ? ClientTimer.Wait.NEXT_REQUEST
+                        : ClientTimer.Wait.OUTPUT);
     ConnectionLimiter.Activity activity = ConnectionLimiter.findActivity(channel);
     if (activity != null) {
       codec
@@ -197,6 +199,7 @@ record Pipelines(ServerState server, HttpHandler handler) {
             traffic.createWriteCounter(),
             codec,
             traffic,
+            new Http2DirectHits(server, handler, codec, timer),
             new Http2MultiplexHandler(streamInitializer),
             new Http2Lifecycle());
     var _ = channel.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class Http2StreamsTest {
   private static final int END_STREAM = Http2Flags.END_STREAM;
   private static final int IMAGE_BYTES = 100_000;
+  private static final int HIT_BYTES = 20_000;
 
   private record Frame(int type, int flags, int streamId, int length) {}
 
@@ -38,6 +40,7 @@ class Http2StreamsTest {
   @AutoClose private HttpsCertificate certificate;
   @AutoClose private Credentials credentials;
   @AutoClose private SSLSocket socket;
+  private final AtomicInteger directHitCount = new AtomicInteger();
   private DataInputStream input;
 
   @BeforeEach
@@ -56,11 +59,25 @@ class Http2StreamsTest {
         servers.startServer(
             new HttpOptions(
                 1, 64 << 20, Duration.ofSeconds(2), Duration.ofMinutes(1), certificate::newHandler),
-            exchange -> {
-              if (exchange.getPath().equals("/image")) {
-                exchange.respond(TestHandler.createText("x".repeat(IMAGE_BYTES)));
-              } else {
-                handler.handle(exchange);
+            new HttpHandler() {
+              @Override
+              public void handle(HttpExchange exchange) {
+                switch (exchange.getPath()) {
+                  case "/image" ->
+                      exchange.respond(TestHandler.createText("x".repeat(IMAGE_BYTES)));
+                  case "/hit" -> exchange.respond(TestHandler.createText("x".repeat(HIT_BYTES)));
+                  default -> handler.handle(exchange);
+                }
+              }
+
+              @Override
+              public void respondDirectly(DirectRequest request, DirectResponse response) {
+                if (request.getPath().equals("/hit")) {
+                  directHitCount.incrementAndGet();
+                  response
+                      .append(DirectResponse.encodeFragment("HTTP/1.1 200 OK\r\n"))
+                      .finish(new byte[HIT_BYTES]);
+                }
               }
             });
     socket =
@@ -76,14 +93,7 @@ class Http2StreamsTest {
     socket.setTcpNoDelay(true);
     input = new DataInputStream(socket.getInputStream());
     socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
-    sendFrame(
-        Http2FrameTypes.SETTINGS,
-        0,
-        0,
-        ByteBuffer.allocate(6)
-            .putChar(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE)
-            .putInt(IMAGE_BYTES)
-            .array());
+    setStreamWindow(IMAGE_BYTES);
   }
 
   @Test
@@ -97,8 +107,7 @@ class Http2StreamsTest {
       if (length > 0) {
         byteCount += length;
         Thread.sleep(Duration.ofNanos(750L * length));
-        sendFrame(
-            Http2FrameTypes.WINDOW_UPDATE, 0, 0, ByteBuffer.allocate(4).putInt(length).array());
+        extendConnectionWindow(length);
       }
     }
   }
@@ -130,6 +139,68 @@ class Http2StreamsTest {
     sendFrame(Http2FrameTypes.DATA, END_STREAM, 3, new byte[7]);
     assertThat(readFrame(Http2FrameTypes.DATA))
         .isEqualTo(new Frame(Http2FrameTypes.DATA, END_STREAM, 3, 7));
+  }
+
+  @Test
+  void directHitsFreeTheirStreamsBesideAnUpload() throws IOException {
+    int hitCount = 2 * HttpOptions.MAX_STREAMS_PER_CONNECTION;
+    extendConnectionWindow(1 << 30);
+    sendHead(1, "POST", "/echo");
+    for (int index = 0; index < hitCount; index++) {
+      sendHead(3 + 2 * index, "GET", "/hit");
+      readBodyBytes(HIT_BYTES);
+    }
+    assertThat(directHitCount).hasValue(hitCount);
+    sendFrame(Http2FrameTypes.DATA, END_STREAM, 1, new byte[7]);
+    assertThat(readFrame(Http2FrameTypes.DATA))
+        .isEqualTo(new Frame(Http2FrameTypes.DATA, END_STREAM, 1, 7));
+  }
+
+  @Test
+  void directHitsStayWithinTheConnectionWindow() throws IOException {
+    int hitCount = 10;
+    int windowBytes = hitCount * HIT_BYTES - 7;
+    extendConnectionWindow(windowBytes - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+    for (int index = 0; index < hitCount; index++) {
+      sendHead(1 + 2 * index, "GET", "/hit");
+    }
+    readBodyBytes(windowBytes);
+    assertThat(directHitCount).hasValueBetween(1, hitCount - 1);
+    extendConnectionWindow(7);
+    readBodyBytes(7);
+  }
+
+  @Test
+  void hitStaysWithinItsStreamWindow() throws IOException {
+    extendConnectionWindow(1 << 30);
+    setStreamWindow(7);
+    sendHead(1, "GET", "/hit");
+    assertThat(readFrame(Http2FrameTypes.DATA)).isEqualTo(new Frame(Http2FrameTypes.DATA, 0, 1, 7));
+  }
+
+  /** Fails if a frame ends after {@code expectedCount} bytes. */
+  private void readBodyBytes(int expectedCount) throws IOException {
+    int byteCount = 0;
+    while (byteCount < expectedCount) {
+      byteCount += readFrame(Http2FrameTypes.DATA).length();
+    }
+    assertThat(byteCount).isEqualTo(expectedCount);
+  }
+
+  private void extendConnectionWindow(int byteCount) throws IOException {
+    sendFrame(
+        Http2FrameTypes.WINDOW_UPDATE, 0, 0, ByteBuffer.allocate(4).putInt(byteCount).array());
+  }
+
+  private void setStreamWindow(int byteCount) throws IOException {
+    sendFrame(
+        Http2FrameTypes.SETTINGS,
+        0,
+        0,
+        ByteBuffer.allocate(6)
+            .putChar(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE)
+            .putInt(byteCount)
+            .array());
   }
 
   private void sendHead(int streamId, String method, String path) throws IOException {

@@ -46,7 +46,7 @@ record DirectReads(
   void respond(String path, DirectRequest request, DirectResponse response) {
     if (!Keys.isReserved(path)) {
       readKey(path, request, response);
-    } else if (path.equals(EdgeHandler.SNAPSHOT_PATH)) {
+    } else if (path.equals(EdgeHandler.SNAPSHOT_PATH) && response.canDefer()) {
       List<String> keys =
           EdgeHandler.parseKeys(
               HttpExchange.parseParameters(request.getTarget()),
@@ -67,7 +67,8 @@ record DirectReads(
     Entry hit = reader.findHit(key, after);
     if (hit == null) {
       // The answer will be current at every tick that is received now.
-      if (tags == null || !holdsNewerVersion(tags, reader.getReceivedVersion(key))) {
+      if (response.canDefer()
+          && (tags == null || !holdsNewerVersion(tags, reader.getReceivedVersion(key)))) {
         deferRead(new ReadRequest(List.of(key), after), false, response);
       }
       return;
