@@ -144,7 +144,8 @@ record DirectReads(
     byte[] body =
         fields.versions().length() + fields.inputs().length() > ValueEncoder.MAX_VARIABLE_HEAD_BYTES
             ? null
-            : new SnapshotBody(read.keys(), served.values()).encodeIfSmall();
+            : new SnapshotBody(read.keys(), served.values(), compressedValues.getForms())
+                .encodeIfSmall();
     return body != null
         && deferred.tryComplete(
             body.length,

@@ -255,7 +255,10 @@ public final class EdgeHandler implements HttpHandler {
       served.values().stream().map(ValueResponses::getBody).forEach(exchange::retainBody);
     }
     metrics.recordServed(served.source());
-    exchange.respond(head, new SnapshotBody(request.keys(), served.values()));
+    exchange.respond(
+        head,
+        new SnapshotBody(
+            request.keys(), served.values(), directReads.compressedValues().getForms()));
   }
 
   /** Counts a refusal and answers 503. */

@@ -13,7 +13,7 @@ import java.util.Arrays;
 
 /**
  * Writes UTF-8 text as the content of a JSON string, eight bytes at a time and without decoding it.
- * Values are often JSON themselves, with a quote every few bytes (journal/read-loops.md).
+ * Values are often JSON themselves, with a quote every few bytes (journal/snapshot-texts.md).
  */
 final class JsonEscaper {
   static final int MAX_INPUT_BYTES = 3 << 10;
@@ -63,32 +63,41 @@ final class JsonEscaper {
   static void writeEscaped(ByteBuf target, byte[] text, int start, int end) {
     byte[] output = OUTPUT.get();
     int length = 0;
-    for (int offset = start; offset < end; ) {
-      if (offset <= end - Long.BYTES) {
-        long word = (long) WORD.get(text, offset);
-        int plainCount = countPlainBytes(word);
-        WORD.set(output, length, word);
-        offset += plainCount;
-        length += plainCount;
-        if (plainCount == Long.BYTES) {
-          continue;
-        }
+    int offset = start;
+    // The stride is fixed, so that no load waits for the scan of the previous word.
+    for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
+      long word = (long) WORD.get(text, offset);
+      WORD.set(output, length, word);
+      for (long marks = markEscapedBytes(word); marks != 0; marks &= marks - 1) {
+        int index = Long.numberOfTrailingZeros(marks) >>> 3;
+        long remainder = word >>> (index * Byte.SIZE);
+        length += writeForm(output, length + index, (byte) remainder) - 1;
+        WORD.set(output, length + index + 1, remainder >>> Byte.SIZE);
       }
-      long form = FORMS[Byte.toUnsignedInt(text[offset++])];
-      WORD.set(output, length, form);
-      length += (int) (form >>> (Long.SIZE - Byte.SIZE));
+      length += Long.BYTES;
+    }
+    for (; offset < end; offset++) {
+      length += writeForm(output, length, text[offset]);
     }
     target.writeBytes(output, 0, length);
   }
 
-  /** Returns the number of bytes before the first control character, quote or backslash. */
-  private static int countPlainBytes(long word) {
-    // A subtraction sets the high bit of a byte below its operand. Borrows affect only later bytes.
-    long borrows =
-        (word - ' ' * LOW_BITS)
-            | ((word ^ ('"' * LOW_BITS)) - LOW_BITS)
-            | ((word ^ ('\\' * LOW_BITS)) - LOW_BITS);
-    return Long.numberOfTrailingZeros(borrows & ~word & HIGH_BITS) >>> 3;
+  /** Writes the JSON form of {@code octet} and some padding, and returns the form's length. */
+  private static int writeForm(byte[] output, int offset, byte octet) {
+    long form = FORMS[Byte.toUnsignedInt(octet)];
+    WORD.set(output, offset, form);
+    return (int) (form >>> (Long.SIZE - Byte.SIZE));
+  }
+
+  /** Returns the high bit of each control character, quote and backslash in {@code word}. */
+  private static long markEscapedBytes(long word) {
+    // Each sum sets the high bit of a byte that passes its test, and carries into no other byte.
+    long ascii = word & ~HIGH_BITS;
+    long plainBits =
+        (ascii + (0x80 - ' ') * LOW_BITS)
+            & ((ascii ^ ('"' * LOW_BITS)) + ~HIGH_BITS)
+            & ((ascii ^ ('\\' * LOW_BITS)) + ~HIGH_BITS);
+    return ~(plainBits | word) & HIGH_BITS;
   }
 
   private static long encodeForm(int octet) {

@@ -5,12 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.candor.core.collection.CollectionType;
 import dev.candor.core.fill.Value;
 import dev.candor.server.http.HttpExchange;
+import dev.candor.server.http.ValueForms;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -25,23 +24,32 @@ final class SnapshotBody implements Iterator<ByteBuf> {
 
   private static final int ENTRY_OVERHEAD_BYTES = 80;
 
-  /** A multiple of 3, so that Base64 slices concatenate without padding. */
-  private static final int VALUE_SLICE_BYTES = JsonEscaper.MAX_INPUT_BYTES / 3 * 3;
+  /** The text of a longer body is cached (journal/snapshot-texts.md). */
+  private static final int MAX_UNCACHED_BYTES = 2 << 10;
 
   /** The JSON text of each large body, by identity, for as long as an event holds it. */
   private static final Cache<byte[], byte[]> TEXTS_BY_BODY =
       Caffeine.newBuilder().weakKeys().weakValues().build();
 
+  private static final ValueForms NO_FORMS = new ValueForms(0);
+
   private final List<String> keys;
   private final List<Value> values;
+  private final ValueForms forms;
   private int entryIndex;
   private int valueOffset;
   private boolean isText;
 
   /** Creates the body for at least one normalized key, which needs no JSON escaping. */
-  SnapshotBody(List<String> keys, List<Value> values) {
+  SnapshotBody(List<String> keys, List<Value> values, ValueForms forms) {
     this.keys = keys;
     this.values = values;
+    this.forms = forms;
+  }
+
+  /** Creates a body that caches no text, for {@link #encodeParts}. */
+  SnapshotBody(List<String> keys, List<Value> values) {
+    this(keys, values, NO_FORMS);
   }
 
   @Override
@@ -54,26 +62,37 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    // The extra quarter is for escapes and for the last slice, so that the buffer seldom grows.
-    ByteBuf chunk = Unpooled.buffer(Math.min(estimateRemainingBytes(), MIN_CHUNK_BYTES) / 4 * 5);
-    while (hasNext() && chunk.readableBytes() < MIN_CHUNK_BYTES) {
+    // The extra quarter is for escapes and for the last entry, so that the buffer seldom grows.
+    ByteBuf text = Unpooled.buffer(estimateRemainingBytes(MAX_UNCACHED_BYTES) / 4 * 5);
+    List<ByteBuf> parts = new ArrayList<>();
+    int cachedByteCount = 0;
+    while (hasNext() && text.writerIndex() + cachedByteCount < MIN_CHUNK_BYTES) {
       Value value = values.get(entryIndex);
+      byte[] body = value.body();
+      if (body == null || body.length <= MAX_UNCACHED_BYTES) {
+        writeEntry(text, value, /* namesCollection= */ false);
+        continue;
+      }
+      ValueText slice = getSlice(value, body);
+      isText = slice.isText();
       if (valueOffset == 0) {
-        writeEntryStart(chunk, value, /* namesCollection= */ false);
+        writeEntryStart(text, value, /* namesCollection= */ false);
       }
-      if (value.body() != null) {
-        writeValueSlice(chunk, value.body());
-      }
-      if (valueOffset == value.getBodyLength()) {
-        writeEntryEnd(chunk, value);
+      parts.add(text.readRetainedSlice(text.readableBytes()));
+      parts.add(Unpooled.wrappedBuffer(slice.bytes()));
+      cachedByteCount += slice.bytes().length;
+      valueOffset = slice.endOffset();
+      if (valueOffset == body.length) {
+        writeEntryEnd(text, value);
       }
     }
-    return chunk;
+    parts.add(text);
+    return parts.size() == 1 ? text : Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new));
   }
 
   /** Returns the whole document, or null if it needs more than one chunk. */
   byte @Nullable [] encodeIfSmall() {
-    if (estimateRemainingBytes() > MIN_CHUNK_BYTES) {
+    if (estimateRemainingBytes(Integer.MAX_VALUE) >= MIN_CHUNK_BYTES) {
       return null;
     }
     ByteBuf chunk = next();
@@ -93,16 +112,17 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     while (hasNext()) {
       Value value = values.get(entryIndex);
       byte[] body = value.body();
-      writeEntryStart(text, value, CollectionType.isCollection(value.contentType()));
+      boolean isCollection = CollectionType.isCollection(value.contentType());
       if (body != null && body.length > HttpExchange.SLICE_BYTES) {
+        isText = JsonEscaper.isUtf8(body);
+        writeEntryStart(text, value, isCollection);
         parts.add(ByteBufUtil.getBytes(text));
         parts.add(TEXTS_BY_BODY.get(body, this::encodeValue));
         partByteCount += text.readableBytes() + parts.getLast().length;
-        text.clear();
-      } else if (body != null) {
-        writeValue(text, body);
+        writeEntryEnd(text.clear(), value);
+      } else {
+        writeEntry(text, value, isCollection);
       }
-      writeEntryEnd(text, value);
       if (partByteCount + text.readableBytes() > maxBytes) {
         return null;
       }
@@ -112,26 +132,52 @@ final class SnapshotBody implements Iterator<ByteBuf> {
     return parts.toArray(byte[][]::new);
   }
 
-  /** Stops counting above the size of a chunk. */
-  private int estimateRemainingBytes() {
-    int byteCount = -valueOffset;
-    for (int index = entryIndex; index < keys.size() && byteCount <= MIN_CHUNK_BYTES; index++) {
-      byteCount +=
-          ENTRY_OVERHEAD_BYTES + keys.get(index).length() + values.get(index).getBodyLength();
+  /**
+   * Returns the size of the next chunk, without escapes and without the bodies above {@code
+   * maxBodyBytes}.
+   */
+  private int estimateRemainingBytes(int maxBodyBytes) {
+    int byteCount = 0;
+    int omittedByteCount = -valueOffset;
+    for (int index = entryIndex;
+        index < keys.size() && byteCount + omittedByteCount < MIN_CHUNK_BYTES;
+        index++) {
+      int bodyLength = values.get(index).getBodyLength();
+      byteCount += ENTRY_OVERHEAD_BYTES + keys.get(index).length();
+      if (bodyLength > maxBodyBytes) {
+        omittedByteCount += bodyLength;
+      } else {
+        byteCount += bodyLength;
+      }
     }
     return byteCount;
   }
 
+  private ValueText getSlice(Value value, byte[] body) {
+    return forms.getForm(
+        ValueText.class,
+        keys.get(entryIndex),
+        value.version(),
+        valueOffset,
+        () ->
+            ValueText.encodeSlice(
+                body, valueOffset, valueOffset == 0 ? JsonEscaper.isUtf8(body) : isText));
+  }
+
   private byte[] encodeValue(byte[] body) {
-    ByteBuf text = Unpooled.buffer(body.length);
-    writeValue(text, body);
+    ByteBuf text = Unpooled.buffer(body.length / 4 * 5);
+    ValueText.writeBody(text, body, isText);
     return ByteBufUtil.getBytes(text);
   }
 
-  private void writeValue(ByteBuf chunk, byte[] body) {
-    while (valueOffset < body.length) {
-      writeValueSlice(chunk, body);
+  private void writeEntry(ByteBuf chunk, Value value, boolean namesCollection) {
+    byte[] body = value.body();
+    isText = body == null || JsonEscaper.isUtf8(body);
+    writeEntryStart(chunk, value, namesCollection);
+    if (body != null) {
+      ValueText.writeBody(chunk, body, isText);
     }
+    writeEntryEnd(chunk, value);
   }
 
   private void writeEntryEnd(ByteBuf chunk, Value value) {
@@ -142,8 +188,6 @@ final class SnapshotBody implements Iterator<ByteBuf> {
   }
 
   private void writeEntryStart(ByteBuf chunk, Value value, boolean namesCollection) {
-    byte[] body = value.body();
-    isText = body == null || JsonEscaper.isUtf8(body);
     ByteBufUtil.writeAscii(chunk, entryIndex == 0 ? "{\"entries\":[{\"key\":\"" : "{\"key\":\"");
     ByteBufUtil.writeAscii(chunk, keys.get(entryIndex));
     ByteBufUtil.writeAscii(chunk, "\",\"version\":\"");
@@ -152,17 +196,6 @@ final class SnapshotBody implements Iterator<ByteBuf> {
       ByteBufUtil.writeAscii(chunk, "\",\"content_type\":\"" + CollectionType.PUBLIC_TYPE);
     }
     ByteBufUtil.writeAscii(chunk, isText ? "\",\"value\":" : "\",\"value_base64\":");
-    ByteBufUtil.writeAscii(chunk, body == null ? "null" : "\"");
-  }
-
-  private void writeValueSlice(ByteBuf chunk, byte[] body) {
-    int end = Math.min(body.length, valueOffset + VALUE_SLICE_BYTES);
-    if (isText) {
-      JsonEscaper.writeEscaped(chunk, body, valueOffset, end);
-    } else {
-      chunk.writeBytes(
-          Base64.getEncoder().encode(ByteBuffer.wrap(body, valueOffset, end - valueOffset)));
-    }
-    valueOffset = end;
+    ByteBufUtil.writeAscii(chunk, value.body() == null ? "null" : "\"");
   }
 }

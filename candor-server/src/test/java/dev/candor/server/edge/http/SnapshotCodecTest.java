@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import dev.candor.core.fill.Value;
+import dev.candor.server.http.ValueForms;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotCodecTest {
   @Property(seed = "1", tries = 100)
@@ -34,7 +37,7 @@ class SnapshotCodecTest {
             .getBytes(isBinary ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
     Value value = new Value(new Version(0, 1, 2), "", expected);
     ByteArrayOutputStream json = new ByteArrayOutputStream();
-    new SnapshotBody(List.of("/a", "/b"), List.of(value, value))
+    new SnapshotBody(List.of("/a", "/b"), List.of(value, value), new ValueForms(1 << 20))
         .forEachRemaining(
             chunk -> {
               assertThat(chunk.readableBytes()).isLessThan(70_000);
@@ -62,6 +65,31 @@ class SnapshotCodecTest {
     byte[] json = new SnapshotBody(List.of("/a"), List.of(value)).encodeIfSmall();
     assertThat(new ObjectMapper().readTree(json).at("/entries/0/value").asText())
         .isEqualTo(expected);
+  }
+
+  /** A capacity of 40,000 evicts some slices of a body, and keeps others. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40_000, 1 << 24})
+  void cachedTextsKeepKeysAndVersionsApart(int capacityBytes) throws IOException {
+    ValueForms forms = new ValueForms(capacityBytes);
+    List<String> keys = List.of("/a", "/b", "/small", "/a");
+    for (int tick : new int[] {1, 1, 2, 1, 3, 3}) {
+      List<String> expected =
+          keys.stream()
+              .map(key -> (key + "\"\0é".repeat(tick)).repeat(key.equals("/small") ? 1 : 9_000))
+              .toList();
+      List<Value> values =
+          expected.stream()
+              .map(
+                  text ->
+                      new Value(new Version(0, tick, 0), "", text.getBytes(StandardCharsets.UTF_8)))
+              .toList();
+      ByteArrayOutputStream json = new ByteArrayOutputStream();
+      new SnapshotBody(keys, values, forms)
+          .forEachRemaining(chunk -> json.writeBytes(ByteBufUtil.getBytes(chunk)));
+      assertThat(new ObjectMapper().readTree(json.toByteArray()).findValuesAsText("value"))
+          .isEqualTo(expected);
+    }
   }
 
   @Property(seed = "2", tries = 100)
