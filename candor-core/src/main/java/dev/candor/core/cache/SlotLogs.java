@@ -22,6 +22,9 @@ public final class SlotLogs {
   /** The same for those that it pushed. */
   public static final int PUSH_SOURCE = 1;
 
+  /** The source of those that answered a query of this edge. */
+  public static final int ANSWER_SOURCE = 2;
+
   /** The bytes that one step of a compaction visits, in about a millisecond. */
   private static final long COMPACTION_STEP_BYTES = 512 << 10;
 
@@ -78,8 +81,8 @@ public final class SlotLogs {
   /**
    * Records a version, and returns the tick through which it is known to be current.
    *
-   * @param source {@link #LEADER_SOURCE}, {@link #PUSH_SOURCE}, or a negative number for the edge
-   *     that sent the version
+   * @param source {@link #LEADER_SOURCE}, {@link #PUSH_SOURCE}, {@link #ANSWER_SOURCE}, or a
+   *     negative number for the edge that sent the version
    * @param isNews whether followers must be sent the version even if the log has it
    */
   public long appendVersion(

@@ -7,6 +7,7 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.EdgeFills;
 import dev.candor.core.region.FetchRequest;
+import dev.candor.core.region.VersionCallback;
 import java.util.function.Consumer;
 
 /** Gives the loops' rare cases to the control thread's read rule and fills. */
@@ -17,8 +18,8 @@ record EdgeControlPath(ReadScheduler reads, EdgeFills fills) implements ControlP
   }
 
   @Override
-  public void fetch(FetchRequest request, Callback callback, long nowNanos) {
-    fills.getFetcher().fetch(request, callback, nowNanos);
+  public void fetch(FetchRequest request, VersionCallback callback, long nowNanos) {
+    fills.fetchVersion(request, callback, nowNanos);
   }
 
   @Override

@@ -87,13 +87,10 @@ final class ControlClient {
         startNanos ->
             loops.controlPath.fetch(
                 request,
-                (status, entry, _) -> {
+                (status, fetched, _) -> {
                   EpochChain chain = stream.getChain();
                   // While a shard is dropped, its entries can be of an earlier history.
-                  StoredVersion stored =
-                      entry == null || stream.getReceivedTick() == 0
-                          ? null
-                          : loops.context.store().toStoredVersion(entry);
+                  StoredVersion stored = stream.getReceivedTick() == 0 ? null : fetched;
                   inbox.submit(nowNanos -> callback.onFetched(status, chain, stored, nowNanos));
                 },
                 startNanos));

@@ -1,6 +1,5 @@
 package dev.candor.core.loop;
 
-import dev.candor.core.cache.Entry;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.Report;
@@ -27,12 +26,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Lateness creates bounded work. A few late fetches of each shard also go to the control thread,
  * which judges the holder and changes the route. The others are repeated only if the holder has
- * answered a later query, which shows that they were lost and are not queued.
+ * answered a later query, and within a budget: a holder's hits also overtake the queries for which
+ * it waits for the leader, and those are not lost.
  */
 final class LoopFetches {
   static final int MAX_LATE_COUNT_PER_SHARD = 16;
 
   private static final int MAX_SEND_COUNT = 3;
+
+  /** This many answers of a shard permit one repeated query. */
+  private static final int ANSWERS_PER_REPEAT = 16;
+
+  private static final int MAX_CREDIT_COUNT = 64 * ANSWERS_PER_REPEAT;
   private static final long CHECK_INTERVAL_NANOS = Report.INTERVAL_NANOS / 2;
 
   /** How a fetch ended for one input. */
@@ -100,6 +105,9 @@ final class LoopFetches {
   /** For each shard, the latest time at which an answered query was sent. */
   private final long[] answeredSentNanos;
 
+  /** For each shard, the credit that repeated queries have taken, less the answers since. */
+  private final int[] spentCreditCounts;
+
   /** For each shard, when the control thread is next told that its holder answers. */
   private final long[] nextEvidenceNanos;
 
@@ -115,6 +123,7 @@ final class LoopFetches {
     lateCounts = new int[loops.context.topology().shardCount()];
     windows = new FetchWindow[lateCounts.length];
     answeredSentNanos = new long[lateCounts.length];
+    spentCreditCounts = new int[lateCounts.length];
     nextEvidenceNanos = new long[lateCounts.length];
     Arrays.fill(nextEvidenceNanos, Stamps.NONE);
   }
@@ -172,13 +181,14 @@ final class LoopFetches {
     }
     EpochChain chain = findChain(answer);
     if (chain != null) {
-      loops.installs.add(key, chain, stored);
+      loops.installs.addFetched(key, chain, stored, nowNanos);
     }
     for (Fetch fetch = fetchesByKey.get(key); fetch != null; fetch = fetch.nextOfKey) {
       ReadInput input = fetch.input;
       fetch.earlierAnswer = stored;
       if (!fetch.isEnded && input.isCoveredBy(stored.value().version(), stored.currentThrough())) {
         answeredSentNanos[input.shard] = Math.max(answeredSentNanos[input.shard], fetch.sentNanos);
+        spentCreditCounts[input.shard] = Math.max(0, spentCreditCounts[input.shard] - 1);
         endFetch(fetch, input.hasChain(chain) ? Outcome.ENDED : Outcome.DELEGATE, stored, nowNanos);
       }
     }
@@ -263,8 +273,8 @@ final class LoopFetches {
   }
 
   private @Nullable StoredVersion findCached(ReadInput input) {
-    Entry entry = loops.context.cache().peek(input.key);
-    StoredVersion stored = entry == null ? null : loops.context.store().toStoredVersion(entry);
+    StoredVersion stored =
+        loops.context.heldValues().findVersion(input.shard, input.key, input.tick);
     return stored != null && input.isCoveredBy(stored.value().version(), stored.currentThrough())
         ? stored
         : null;
@@ -279,7 +289,10 @@ final class LoopFetches {
       fetch.countsAsLate = true;
       control.probeHolder(shard, holder);
       fetchOnControl(fetch);
-    } else if (answeredSentNanos[shard] > fetch.sentNanos && fetch.sendCount < MAX_SEND_COUNT) {
+    } else if (answeredSentNanos[shard] > fetch.sentNanos
+        && fetch.sendCount < MAX_SEND_COUNT
+        && spentCreditCounts[shard] < MAX_CREDIT_COUNT) {
+      spentCreditCounts[shard] += ANSWERS_PER_REPEAT;
       var _ = tryRoute(fetch, nowNanos);
     }
   }

@@ -127,7 +127,7 @@ final class LoopRead {
       phase = isSnapshot() ? Phase.CLOSE_SNAPSHOT : Phase.LOOK_UP;
     }
     Step step = phase == Phase.CLOSE_SNAPSHOT ? closeSnapshot() : null;
-    step = step == null && phase == Phase.LOOK_UP ? lookUpValues() : step;
+    step = step == null && phase == Phase.LOOK_UP ? lookUpValues(nowNanos) : step;
     return step != null ? step : checkValues(nowNanos);
   }
 
@@ -271,10 +271,10 @@ final class LoopRead {
   }
 
   /** Returns null if every value is in this edge's memory. */
-  private @Nullable Step lookUpValues() {
+  private @Nullable Step lookUpValues(long nowNanos) {
     boolean isMissing = false;
     for (ReadInput input : inputs) {
-      Step step = input.value == null ? lookUpValue(input) : null;
+      Step step = input.value == null ? lookUpValue(input, nowNanos) : null;
       if (step == Step.FETCH) {
         isMissing = true;
       } else if (step != null) {
@@ -288,7 +288,7 @@ final class LoopRead {
   }
 
   /** Returns null if it has set the input's value. */
-  private @Nullable Step lookUpValue(ReadInput input) {
+  private @Nullable Step lookUpValue(ReadInput input, long nowNanos) {
     PendingInstalls.Install install = installs.find(input.key);
     Entry cached = context.cache().get(input.key);
     // A delta beyond a gap stops the version that it names at once.
@@ -321,7 +321,7 @@ final class LoopRead {
         return Step.DELEGATE;
       }
       input.setValue(held.value(), held.currentThrough());
-      installs.add(input.key, input.getChain(), held);
+      installs.addHeld(input.key, input.getChain(), held, cached != null, nowNanos);
       return null;
     }
     return cached == null || LoopMessage.Answer.canCarry(input.key, cached.getValue())

@@ -1,6 +1,7 @@
 package dev.candor.core.loop;
 
 import dev.candor.core.cache.HeapShare;
+import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.ShardReader.StoredVersion;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The versions that loops have fetched, until the control thread caches them in its next step. They
  * wake no thread. A repeated read finds its version here in the meantime, and so is a hit.
+ *
+ * <p>A follower of the key's slot appends a version of a first read to its log, which the owner's
+ * copy would do shortly, and so needs no entry for it (see {@link RepeatFilter}).
  */
 final class PendingInstalls {
   private static final int INDEX_BITS = 11;
@@ -28,9 +32,14 @@ final class PendingInstalls {
     final String key;
     final EpochChain chain;
     final StoredVersion stored;
+    private final boolean isRepeat;
+    private final long addedNanos;
     volatile boolean isDone;
 
-    private Install(String key, EpochChain chain, StoredVersion stored) {
+    private Install(
+        String key, EpochChain chain, StoredVersion stored, boolean isRepeat, long addedNanos) {
+      this.isRepeat = isRepeat;
+      this.addedNanos = addedNanos;
       this.key = key;
       this.chain = chain;
       this.stored = stored;
@@ -40,6 +49,7 @@ final class PendingInstalls {
   private final LoopContext context;
   private final long maxQueuedCount;
   private final Queue<Install> queue = new ConcurrentLinkedQueue<>();
+  private final RepeatFilter repeats = new RepeatFilter();
   private final AtomicInteger queuedCount = new AtomicInteger();
 
   /** Indexed by the hash of the key. A collision costs a repeated fetch. */
@@ -52,11 +62,24 @@ final class PendingInstalls {
     maxQueuedCount = Math.min(MAX_QUEUED_COUNT, maxBytes / MAX_INSTALL_BYTES);
   }
 
-  /** Thread-safe. */
-  void add(String key, EpochChain chain, StoredVersion stored) {
+  /** Adds a version that another edge has sent. Thread-safe. */
+  void addFetched(String key, EpochChain chain, StoredVersion stored, long nowNanos) {
+    addInstall(key, chain, stored, repeats.recordRead(key), nowNanos);
+  }
+
+  /** Adds a version from a slot log, unless this is the first read of {@code key}. Thread-safe. */
+  void addHeld(
+      String key, EpochChain chain, StoredVersion stored, boolean hasEntry, long nowNanos) {
+    if (hasEntry || repeats.recordRead(key)) {
+      addInstall(key, chain, stored, true, nowNanos);
+    }
+  }
+
+  private void addInstall(
+      String key, EpochChain chain, StoredVersion stored, boolean isRepeat, long nowNanos) {
     if (queuedCount.get() < maxQueuedCount) {
       queuedCount.incrementAndGet();
-      Install install = new Install(key, chain, stored);
+      Install install = new Install(key, chain, stored, isRepeat, nowNanos);
       table.setRelease(getIndex(key), install);
       queue.add(install);
     }
@@ -103,9 +126,15 @@ final class PendingInstalls {
         && receivedTick > 0
         && stored.value().version().tick() <= receivedTick) {
       long currentThrough = Math.min(stored.currentThrough(), receivedTick);
-      context
-          .store()
-          .install(install.key, new StoredVersion(stored.keyId(), stored.value(), currentThrough));
+      var capped = new StoredVersion(stored.keyId(), stored.value(), currentThrough);
+      SlotLogs logs = context.store().getLogs();
+      if (install.isRepeat || logs.findLog(stored.value().version().shard()) == null) {
+        context.store().install(install.key, capped);
+      } else {
+        var _ =
+            logs.appendVersion(
+                install.key, capped, SlotLogs.ANSWER_SOURCE, false, install.addedNanos);
+      }
     }
   }
 

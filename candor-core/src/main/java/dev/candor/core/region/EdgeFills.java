@@ -110,7 +110,19 @@ public final class EdgeFills implements StateMachine {
 
   public Fetcher getFetcher() {
     return (fetchRequest, callback, nowNanos) ->
-        getSlot(fetchRequest.shard()).fetch(fetchRequest, callback, nowNanos);
+        fetchVersion(
+            fetchRequest,
+            (status, stored, fetchedNanos) ->
+                callback.onFetched(
+                    status,
+                    stored == null ? null : context.store().install(fetchRequest.key(), stored),
+                    fetchedNanos),
+            nowNanos);
+  }
+
+  /** As {@link Fetcher#fetch}, without caching a version that a slot log has. */
+  public void fetchVersion(FetchRequest fetchRequest, VersionCallback callback, long nowNanos) {
+    getSlot(fetchRequest.shard()).fetch(fetchRequest, callback, nowNanos);
   }
 
   /**

@@ -19,7 +19,7 @@ final class Flight {
   record Asker(Address address, List<Version> heldVersions) {}
 
   final FetchRequest fetchRequest;
-  final List<Fetcher.Callback> callbacks = new ArrayList<>(0);
+  final List<VersionCallback> callbacks = new ArrayList<>(0);
   final Set<Asker> askers = new LinkedHashSet<>(0);
 
   /** The former owners that have copied all their versions of the key to this edge. */

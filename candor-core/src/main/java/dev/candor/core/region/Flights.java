@@ -1,6 +1,5 @@
 package dev.candor.core.region;
 
-import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.FillQuery;
@@ -71,7 +70,7 @@ final class Flights {
     return !deferred.isEmpty() && routedTick != slot.stream.getReceivedTick();
   }
 
-  void fetch(FetchRequest fetchRequest, Fetcher.Callback callback, long nowNanos) {
+  void fetch(FetchRequest fetchRequest, VersionCallback callback, long nowNanos) {
     if (!joinFlight(fetchRequest, 0, flight -> flight.callbacks.add(callback), nowNanos)) {
       callback.onFetched(FillStatus.OVERLOADED, null, nowNanos);
     }
@@ -330,11 +329,7 @@ final class Flights {
             asker.address(), new RegionMessage.Refusal(slot.shard, flight.fetchRequest.key()));
       }
     }
-    Entry entry =
-        stored == null || flight.callbacks.isEmpty()
-            ? null
-            : context.store().install(flight.fetchRequest.key(), stored);
-    flight.callbacks.forEach(callback -> callback.onFetched(status, entry, nowNanos));
+    flight.callbacks.forEach(callback -> callback.onFetched(status, stored, nowNanos));
   }
 
   private List<Flight> getSiblings(Flight flight) {

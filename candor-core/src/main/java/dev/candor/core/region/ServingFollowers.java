@@ -18,6 +18,12 @@ final class ServingFollowers {
   /** A follower is added for each multiple of this rate, which takes a tenth of a core or more. */
   static final int READS_PER_HOLDER_SECOND = 10_000;
 
+  /**
+   * A candidate that owns slots itself is added only at this multiple of that rate. Under an even
+   * load it relieves nobody, and costs undelayed copies and a hop for each first read.
+   */
+  private static final int OWNING_CANDIDATE_FACTOR = 4;
+
   private static final long REPEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** An edge forgets an announcement after this time. */
@@ -106,7 +112,10 @@ final class ServingFollowers {
     // A new owner keeps its predecessor's followers until they have reported their reads.
     int inheritedCount =
         nowNanos - ownedSinceNanos < REPEAT_INTERVAL_NANOS ? slot.getFollowers().size() : 0;
-    int count = Math.max(Math.max(outsiders.size(), inheritedCount), (int) load);
+    boolean areCandidatesOwners =
+        context.state().getShardCount() >= context.assignment().getPool().size();
+    int candidateCount = (int) (areCandidatesOwners ? load / OWNING_CANDIDATE_FACTOR : load);
+    int count = Math.max(Math.max(outsiders.size(), inheritedCount), candidateCount);
     if (count == 0) {
       return List.of();
     }

@@ -148,7 +148,7 @@ final class Slot {
     dueNanos = Stamps.NONE;
   }
 
-  void fetch(FetchRequest fetchRequest, Fetcher.Callback callback, long nowNanos) {
+  void fetch(FetchRequest fetchRequest, VersionCallback callback, long nowNanos) {
     recordRead(fetchRequest.key(), nowNanos);
     flights.fetch(fetchRequest, callback, nowNanos);
   }

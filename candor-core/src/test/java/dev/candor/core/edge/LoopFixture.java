@@ -18,6 +18,7 @@ import dev.candor.core.read.HolderRoutes;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FetchRequest;
+import dev.candor.core.region.VersionCallback;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class LoopFixture implements Network, ControlPath {
   final List<ReadRequest> controlReads = new ArrayList<>();
   final List<Consumer<ReadResult>> readCallbacks = new ArrayList<>();
   final List<FetchRequest> controlFetches = new ArrayList<>();
-  final List<Callback> fetchCallbacks = new ArrayList<>();
+  final List<VersionCallback> fetchCallbacks = new ArrayList<>();
   HolderRoutes routes = new HolderRoutes(3);
   volatile int wakeUpCount;
   final List<Peer> answeringHolders = new ArrayList<>();
@@ -149,7 +150,7 @@ final class LoopFixture implements Network, ControlPath {
   }
 
   @Override
-  public void fetch(FetchRequest request, Callback callback, long nowNanos) {
+  public void fetch(FetchRequest request, VersionCallback callback, long nowNanos) {
     controlFetches.add(request);
     fetchCallbacks.add(callback);
   }

@@ -9,6 +9,7 @@ import static dev.candor.core.read.ReadResult.Source.REVALIDATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.loop.LoopMessage;
 import dev.candor.core.node.Address;
@@ -67,6 +68,54 @@ class ReadLoopTest {
     fixture.runThreads();
     assertThat(later).containsExactly(50L, HIT);
     assertThat(fixture.sent).hasSize(1);
+  }
+
+  @Test
+  void versionInASlotLogEntersTheCacheAtItsSecondRead() {
+    appendToLog(PRICE, 7);
+    for (int entryCount = 0; entryCount < 2; entryCount++) {
+      assertThat(fixture.startRead(PRICE)).containsExactly(50L, HIT);
+      fixture.runThreads();
+      assertThat(edge.findHitTick(PRICE)).isEqualTo(50L * entryCount);
+    }
+  }
+
+  @Test
+  void followerKeepsAFirstAnswerInItsLogUntilADeltaClosesIt() {
+    appendToLog("/0/other", 8);
+    fixture.startRead(PRICE);
+    fixture.receiveAnswer(PRICE, 7, 50, 100);
+    fixture.runThreads();
+    edge.receiveDelta(0, 100, 110);
+    assertThat(edge.cache.peek(PRICE)).isNull();
+    assertThat(fixture.startRead(PRICE)).containsExactly(50L, HIT);
+
+    edge.receiveDelta(0, 110, 120, 7);
+    fixture.runThreads();
+    assertThat(fixture.startRead(PRICE)).isEmpty();
+    assertThat(fixture.listQueriedTicks()).containsExactly(100L, 120L);
+  }
+
+  @Test
+  void followerDoesNotOpenAnAnswerThatADeltaHasOvertaken() {
+    appendToLog("/0/other", 8);
+    fixture.startRead(PRICE);
+    edge.receiveDelta(0, 100, 110, 7);
+    fixture.receiveAnswer(PRICE, 7, 50, 100);
+    fixture.runThreads();
+    assertThat(fixture.startRead(PRICE)).isEmpty();
+    assertThat(fixture.listQueriedTicks()).containsExactly(100L, 110L);
+  }
+
+  @Test
+  void overtakenQueriesAreRepeatedWithinABudget() {
+    IntStream.range(0, 500).forEach(index -> fixture.startRead(PRICE + index));
+    fixture.runMillis(10);
+    fixture.startRead(PRICE);
+    fixture.receiveAnswer(PRICE, 7, 50, edge.state.getStream(0).getReceivedTick());
+    fixture.sent.clear();
+    fixture.runMillis(300);
+    assertThat(fixture.sent).hasSize(64);
   }
 
   @Test
@@ -434,13 +483,21 @@ class ReadLoopTest {
     return List.of(stored.value().version().tick(), stored.currentThrough());
   }
 
+  private void appendToLog(String key, int keyId) {
+    var stored = LoopFixture.createAnswer(key, 0, keyId, 50, 100).fill().stored();
+    var _ =
+        edge.store
+            .getLogs()
+            .appendVersion(key, stored, SlotLogs.LEADER_SOURCE, true, edge.nowNanos);
+  }
+
   private void completeControlFetch(long versionTick) {
     assertThat(fixture.controlFetches).hasSize(1);
     edge.receiveFill(PRICE, 7, versionTick, fixture.controlFetches.getFirst().tick());
     fixture
         .fetchCallbacks
         .getFirst()
-        .onFetched(FillStatus.OK, edge.cache.get(PRICE), edge.nowNanos);
+        .onFetched(FillStatus.OK, edge.store.toStoredVersion(edge.cache.get(PRICE)), edge.nowNanos);
     fixture.runThreads();
   }
 

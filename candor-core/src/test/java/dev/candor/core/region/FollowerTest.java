@@ -61,6 +61,26 @@ class FollowerTest {
   }
 
   @Test
+  void ownerKeepsTheFetchOfALoopOnlyInItsLog() {
+    RegionFixture region = createRegion(3);
+    region.assertReads(region.getOwner(), KEY, 1_000);
+    RegionFixture.Edge owner = region.getOwner();
+    long tick = region.getVersion(KEY).tick();
+    List<Object> fetched = new ArrayList<>();
+    owner
+        .fills()
+        .fetchVersion(
+            new FetchRequest(OTHER_KEY, 0, tick, false, Long.MAX_VALUE),
+            (_, stored, _) -> fetched.add(stored.value().version()),
+            region.getNowNanos());
+    region.runMillis(500);
+
+    assertThat(fetched).containsExactly(region.getVersion(OTHER_KEY));
+    assertThat(owner.cache().peek(OTHER_KEY)).isNull();
+    assertThat(owner.fills().getStore().findVersion(0, OTHER_KEY, Long.MAX_VALUE)).isNotNull();
+  }
+
+  @Test
   void starvedFollowerGetsNoQueries() {
     RegionFixture region = createRegion(128);
     readHotKey(region, 4_000);
