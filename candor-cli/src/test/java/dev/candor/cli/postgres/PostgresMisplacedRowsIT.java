@@ -72,14 +72,41 @@ class PostgresMisplacedRowsIT {
     }
   }
 
+  /** Shard 2 monitors shard 0, and while that is down also shard 1. */
   @Test
-  @ExpectedToFail("the key's shard cannot tell this from a database without the row")
   void misplacedRowOfAStoppedOriginIsNotReportedAsAbsent() throws Exception {
     try (var server = new PostgresServer()) {
-      TestDatabase even = server.createDatabase("even");
+      TestDatabase first = server.createDatabase("first");
+      TestDatabase second = server.createDatabase("second");
+      try (var cluster = startItemCluster(first, second, server.createDatabase("third"))) {
+        cluster.nodes().getControl().killNode("origin-0");
+        first.execute("INSERT INTO items VALUES (1), (2)");
+        awaitMisplacement(cluster, "/items/1", PostgresCluster.TIMEOUT);
+        awaitMisplacement(cluster, "/items/2", PostgresCluster.TIMEOUT);
+
+        cluster.nodes().getControl().pauseNode("origin-1");
+        second.execute("INSERT INTO items VALUES (5)");
+        awaitMisplacement(cluster, "/items/5", PostgresCluster.TIMEOUT);
+        cluster.nodes().getControl().resumeNode("origin-1");
+
+        first.execute("DELETE FROM items");
+        cluster.awaitBody("/items/2", null);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the key's shard cannot tell this from a database without the row")
+  void misplacedRowOfAStoppedOriginAndDatabaseIsNotReportedAsAbsent() throws Exception {
+    try (var server = new PostgresServer();
+        var stopped = new PostgresServer()) {
+      TestDatabase even = stopped.createDatabase("even");
       try (var cluster = startItemCluster(even, server.createDatabase("odd"))) {
+        cluster.nodes().getControl().pauseNode("origin-1");
         cluster.nodes().getControl().killNode("origin-0");
         even.execute("INSERT INTO items VALUES (1)");
+        stopped.killServer();
+        cluster.nodes().getControl().resumeNode("origin-1");
         Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
 
         cluster.awaitBody("/items/3", null);

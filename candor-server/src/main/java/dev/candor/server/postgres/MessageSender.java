@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends the messages of {@link MisplacedRows} to one other shard. It has its own thread, so that a
- * silent database delays no other shard's messages. Thread-safe.
+ * Sends the messages of {@link MisplacedRows} to one shard. It has its own thread, so that a silent
+ * database delays no other shard's messages. Thread-safe.
  */
 final class MessageSender {
   static final Duration SEND_INTERVAL = Duration.ofMillis(100);
@@ -39,7 +39,7 @@ final class MessageSender {
     this.locator = locator;
     this.shard = shard;
     this.lossListener = lossListener;
-    capacity = MAX_PENDING_COUNT / (context.config().shards().size() - 1);
+    capacity = MAX_PENDING_COUNT / Math.max(1, context.config().shards().size() - 1);
     thread = Thread.ofVirtual().name("postgres-messages").unstarted(this::sendPendingLines);
   }
 
@@ -63,14 +63,17 @@ final class MessageSender {
     }
   }
 
-  /** Sends {@code lines} on the calling thread. Returns false if some may be lost. */
-  boolean sendLines(List<String> lines) {
+  /**
+   * Sends {@code lines} about the database of {@code holderShard}, on the calling thread. Returns
+   * false if some may be lost.
+   */
+  boolean sendLines(int holderShard, List<String> lines) {
     try {
       for (Iterator<String> remaining = lines.iterator(); remaining.hasNext(); ) {
         if (Thread.currentThread().isInterrupted()) {
           return false;
         }
-        var message = new StringBuilder().append(context.node().origin().shard());
+        var message = new StringBuilder().append(holderShard);
         while (remaining.hasNext() && message.length() < MAX_MESSAGE_LENGTH) {
           message.append('\n').append(remaining.next());
         }
@@ -93,7 +96,7 @@ final class MessageSender {
       while (true) {
         List<String> lines = new ArrayList<>(List.of(pendingLines.take()));
         pendingLines.drainTo(lines);
-        if (!sendLines(lines)) {
+        if (!sendLines(context.node().origin().shard(), lines)) {
           lossListener.run();
         }
         Thread.sleep(SEND_INTERVAL);

@@ -16,20 +16,16 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,13 +38,12 @@ import org.slf4j.LoggerFactory;
  * <p>A message is the sender's shard, then one line for each event: {@code +KEY} or {@code -KEY}
  * for a row that the sender has or has deleted, and {@code ?PATTERN} to request a table's keys
  * again. Nothing is queued durably: after a restart, an overflow or a failure, the table is
- * scanned.
+ * scanned. While an origin is down, an {@link OriginMonitor} of another shard sends its messages.
  */
 public final class MisplacedRows implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MisplacedRows.class);
   private static final String REASON_PREFIX = "it is misplaced in the database of shard ";
   private static final Pattern REASON_PATTERN = Pattern.compile(REASON_PREFIX + "([0-9]{1,4})");
-  private static final int SCAN_BATCH_SIZE = 1_024;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
   private final SourceContext context;
@@ -58,15 +53,13 @@ public final class MisplacedRows implements AutoCloseable {
   private final Thread thread;
   private final MarkerVerifier verifier;
   private final Map<Integer, MessageSender> sendersByShard = new HashMap<>();
+  private final List<OriginMonitor> monitors = new ArrayList<>();
   private final Set<PostgresConfig.Table> tablesToScan = ConcurrentHashMap.newKeySet();
   private final Set<PostgresConfig.Table> tablesToRequest = ConcurrentHashMap.newKeySet();
   private final Set<PostgresConfig.Table> tablesWithForeignRows = ConcurrentHashMap.newKeySet();
 
   /** The tables that are scanned again within {@link #RETRY_DELAY}. */
   private final Set<PostgresConfig.Table> tablesToRetry = ConcurrentHashMap.newKeySet();
-
-  /** The shards that a scan of this round could not reach; confined to {@link #thread}. */
-  private final Set<Integer> failedShards = new HashSet<>();
 
   MisplacedRows(SourceContext context) {
     this.context = context;
@@ -75,12 +68,20 @@ public final class MisplacedRows implements AutoCloseable {
     thread = Thread.ofPlatform().name("postgres-placement").daemon().unstarted(this::runRounds);
     locator = new PrimaryLocator(context.primaries()::getConfig);
     verifier = new MarkerVerifier(context, locator, tablesToRequest::add);
-    IntStream.range(0, context.config().shards().size())
-        .filter(shard -> shard != ownShard)
-        .forEach(
-            shard ->
-                sendersByShard.put(
-                    shard, new MessageSender(context, locator, shard, this::scheduleRetry)));
+    int shardCount = context.config().shards().size();
+    for (int shard = 0; shard < shardCount; shard++) {
+      sendersByShard.put(shard, new MessageSender(context, locator, shard, this::scheduleRetry));
+    }
+    for (int distance = 1; distance < shardCount; distance++) {
+      int shard = (ownShard + distance) % shardCount;
+      monitors.add(
+          new OriginMonitor(
+              locator,
+              shard,
+              context.config().fenceInterval(),
+              monitors.isEmpty() ? null : monitors.getLast(),
+              () -> new ForeignKeyScanner(context, locator, this::getSender, shard)));
+    }
     context.config().tables().forEach(this::exchangeKeys);
   }
 
@@ -152,6 +153,7 @@ public final class MisplacedRows implements AutoCloseable {
       thread.start();
       sendersByShard.values().forEach(MessageSender::startThread);
       verifier.startThreads();
+      monitors.forEach(OriginMonitor::startThread);
     }
   }
 
@@ -225,6 +227,7 @@ public final class MisplacedRows implements AutoCloseable {
     thread.interrupt();
     sendersByShard.values().forEach(MessageSender::stopThread);
     verifier.close();
+    monitors.forEach(OriginMonitor::stopThread);
   }
 
   private void runRounds() {
@@ -232,26 +235,29 @@ public final class MisplacedRows implements AutoCloseable {
     long nextRetryNanos = System.nanoTime();
     try {
       while (true) {
-        failedShards.clear();
+        var scanner = new ForeignKeyScanner(context, locator, this::getSender, ownShard);
         // Another shard whose database is down scans its tables when its origin reconnects.
         for (PostgresConfig.Table table : takeAll(tablesToRequest)) {
-          sendersByShard.values().forEach(sender -> sender.addRequest("?" + table.key()));
+          monitors.forEach(monitor -> getSender(monitor.getShard()).addRequest("?" + table.key()));
         }
         boolean isRetryDue = System.nanoTime() >= nextRetryNanos;
         if (isRetryDue) {
           tablesToScan.addAll(takeAll(tablesToRetry));
         }
         for (PostgresConfig.Table table : takeAll(tablesToScan)) {
-          if (!scanTable(table)) {
+          if (!scanTable(scanner, table)) {
             tablesToRetry.add(table);
           }
         }
         long startNanos = System.nanoTime();
         if (startNanos >= nextPollNanos) {
-          listUnfollowedTables().forEach(this::scanTable);
+          List<PostgresConfig.Table> followed = context.listTables();
+          scanner.listTables().stream()
+              .filter(table -> !followed.contains(table))
+              .forEach(table -> scanTable(scanner, table));
           nextPollNanos = System.nanoTime() + MarkerVerifier.computePause(startNanos).toNanos();
         }
-        if (!failedShards.isEmpty()) {
+        if (scanner.hasFailedReports()) {
           scheduleRetry();
         }
         if (isRetryDue) {
@@ -264,15 +270,6 @@ public final class MisplacedRows implements AutoCloseable {
     }
   }
 
-  /** Returns the tables that this database may have, although the shard owns none of their keys. */
-  private List<PostgresConfig.Table> listUnfollowedTables() {
-    List<PostgresConfig.Table> followed = context.listTables();
-    return context.config().tables().stream()
-        .filter(table -> table.shards().isEmpty() || table.shards().contains(ownShard))
-        .filter(table -> !followed.contains(table))
-        .toList();
-  }
-
   private void scheduleRetry() {
     tablesToRetry.addAll(tablesWithForeignRows);
   }
@@ -281,68 +278,16 @@ public final class MisplacedRows implements AutoCloseable {
     return Objects.requireNonNull(sendersByShard.get(shard));
   }
 
-  /**
-   * Reports the {@code keys} that the database of {@code shard} lacks, at a limited rate. All keys
-   * of a reference table would delay that shard's fences.
-   */
-  private void sendScannedKeys(PostgresConfig.Table table, int shard, List<String> keys) {
-    // After any one key, the shard verifies its deletes, which the lookup may precede.
-    if (keys.isEmpty() || !reportKeys(shard, keys.subList(0, 1))) {
-      return;
-    }
-    Set<String> missingKeys = new HashSet<>(keys);
-    try {
-      if (new TableMapping(context.config(), context.node().routes())
-          .listTables(shard)
-          .contains(table)) {
-        missingKeys.removeAll(PlacementCheck.queryKeys(locator.findDatabase(shard), table, keys));
-      }
-    } catch (SQLException e) {
-      LOGGER.debug(
-          "Cannot look up rows of {} in shard {}: {}", table.table(), shard, e.getMessage());
-    }
-    var _ = reportKeys(shard, missingKeys);
-    LockSupport.parkNanos(
-        MessageSender.SEND_INTERVAL.toNanos() * missingKeys.size() / SCAN_BATCH_SIZE);
-  }
-
   /** Returns false if the scan must be repeated. The copy of a missing table requests its own. */
-  private boolean scanTable(PostgresConfig.Table table) {
-    Map<Integer, List<String>> keysByShard = new HashMap<>();
+  private boolean scanTable(ForeignKeyScanner scanner, PostgresConfig.Table table) {
     try {
-      PlacementCheck.scanKeys(
-          context.database(),
-          table,
-          _ -> "",
-          key -> {
-            int shard = placement.applyAsInt(key);
-            if (shard != ownShard) {
-              tablesWithForeignRows.add(table);
-              List<String> keys = keysByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
-              keys.add(key);
-              if (keys.size() == SCAN_BATCH_SIZE) {
-                sendScannedKeys(table, shard, keys);
-                keys.clear();
-              }
-            }
-            return !thread.isInterrupted();
-          });
-      keysByShard.forEach((shard, keys) -> sendScannedKeys(table, shard, keys));
+      scanner.scanTable(context.database(), table, () -> tablesWithForeignRows.add(table));
       return true;
     } catch (SQLException e) {
       (context.listTables().contains(table) ? LOGGER.atWarn() : LOGGER.atDebug())
           .log("Cannot scan the keys of {}: {}", table.table(), e.getMessage());
       return false;
     }
-  }
-
-  /** Returns false if this or an earlier report of the round has failed. */
-  private boolean reportKeys(int shard, Collection<String> keys) {
-    if (!failedShards.contains(shard)
-        && !getSender(shard).sendLines(keys.stream().map(key -> "+" + key).toList())) {
-      failedShards.add(shard);
-    }
-    return !failedShards.contains(shard);
   }
 
   private static String formatPrefix(PostgresConfig config) {

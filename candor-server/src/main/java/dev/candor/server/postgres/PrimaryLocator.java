@@ -30,10 +30,12 @@ final class PrimaryLocator {
    * An origin that leaves this server takes a snapshot, which lasts over a lease, and then
    * exchanges all keys again. That repeats whatever was sent here so soon after a fence.
    */
+  private static final Duration MAX_FENCE_AGE = Duration.ofMillis(500);
+
   private static final String RECENT_FENCE_QUERY =
       """
-      SELECT true FROM pg_stat_activity WHERE application_name = ? AND datname = current_database()
-        AND clock_timestamp() - state_change < interval '500ms'
+      SELECT coalesce(clock_timestamp() - state_change < ? * interval '1ms', ?)
+      FROM pg_stat_activity WHERE application_name = ? AND datname = current_database()
       """;
 
   private static final String ACTIVE_SLOT_QUERY =
@@ -78,6 +80,17 @@ final class PrimaryLocator {
     return database;
   }
 
+  /**
+   * Returns whether the origin of {@code database} has written a fence within {@code maxAge}, or
+   * {@code defaultValue} if it is connected and the server hides its activity.
+   */
+  static boolean hasRecentFence(
+      SqlConnection connection, Database database, Duration maxAge, boolean defaultValue)
+      throws SQLException {
+    return connection.queryBoolean(
+        RECENT_FENCE_QUERY, maxAge.toMillis(), defaultValue, FenceWriter.formatName(database));
+  }
+
   /** Asks all hosts at once, and waits for a silent one only while no other has a recent fence. */
   private String findHost(int shard, Database database) throws SQLException, InterruptedException {
     List<String> hosts = database.listHosts();
@@ -114,7 +127,7 @@ final class PrimaryLocator {
 
   private static Answer queryHost(Database database, String host) {
     try (SqlConnection connection = database.openHostConnection(host)) {
-      return connection.queryBoolean(RECENT_FENCE_QUERY, FenceWriter.formatName(database))
+      return hasRecentFence(connection, database, MAX_FENCE_AGE, false)
           ? new Answer(host, true, null, true, null)
           : new Answer(
               host,
