@@ -14,7 +14,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failovers and restores need an operator if, and only if, they can revert a served row. */
 class PostgresLossIT {
@@ -125,15 +126,21 @@ class PostgresLossIT {
     }
   }
 
-  @Test
-  @ExpectedToFail("the timeline's history equals that of a failover that lost nothing")
-  void restoreAndPromotionWhileNoOriginIsConnectedAreRefused() throws Exception {
+  /** With 1,000 transactions, the restored server reuses every ID of the lost history. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void restoreAndPromotionWhileNoOriginIsConnectedAreRefused(int transactionCount)
+      throws Exception {
     try (var server = new PostgresServer();
         var cluster = startCluster(directory, server)) {
       createBackup(server, cluster);
       writeValue(server, cluster, "lost");
       cluster.nodes().getControl().pauseNode(ORIGIN);
       restoreWithoutSlot(server);
+      new TestDatabase(server, "shard0")
+          .execute(
+              "DO $$BEGIN FOR number IN 1..%d LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END$$"
+                  .formatted(transactionCount));
       promoteInPlace(server);
       cluster.nodes().getControl().resumeNode(ORIGIN);
 

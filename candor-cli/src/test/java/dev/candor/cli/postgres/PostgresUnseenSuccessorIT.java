@@ -124,6 +124,44 @@ class PostgresUnseenSuccessorIT {
     }
   }
 
+  /** A standby that is promoted before it reports a position leaves such a slot. */
+  @Test
+  void slotWithoutAPositionThatAppearsBetweenTwoSessionsRefusesTheShard() throws Exception {
+    try (var primary = new PostgresServer();
+        var cluster = startCluster(directory, primary)) {
+      cluster.awaitFence();
+      cluster.nodes().getControl().pauseNode("origin-0");
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      database.execute(
+          "SELECT pg_terminate_backend(pid, 30000) FROM pg_stat_activity WHERE starts_with(application_name, 'candor')");
+      database.execute("SELECT pg_create_physical_replication_slot('unseen')");
+      cluster.nodes().getControl().resumeNode("origin-0");
+
+      awaitProblem(cluster, "the slot 'unseen' was used");
+      cluster.assertRefusedAfterLease(KEY);
+    }
+  }
+
+  @Test
+  void slotThatAdvancesWithinAShortPauseRefusesTheShard() throws Exception {
+    try (var primary = new PostgresServer()) {
+      Path config = prepareDatabase(directory, primary);
+      TestDatabase database = new TestDatabase(primary, "shard0");
+      database.execute("SELECT pg_create_physical_replication_slot('unseen', true)");
+      try (var cluster = startCluster(config, List.of())) {
+        cluster.awaitFence();
+        cluster.nodes().getControl().pauseNode("origin-0");
+        Thread.sleep(Duration.ofMillis(300));
+        database.execute("SELECT pg_replication_slot_advance('unseen', pg_current_wal_lsn())");
+        Thread.sleep(Duration.ofMillis(300));
+        cluster.nodes().getControl().resumeNode("origin-0");
+
+        awaitProblem(cluster, "the slot 'unseen' was used");
+        cluster.assertRefusedAfterLease(KEY);
+      }
+    }
+  }
+
   @Test
   @ExpectedToFail(
       "the primary has no trace of the standby, so it looks like one that never had any")

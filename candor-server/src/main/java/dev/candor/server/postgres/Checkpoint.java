@@ -6,6 +6,7 @@ import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.failover.Members;
+import dev.candor.server.postgres.failover.PhysicalSlots;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.WalMessage;
 import java.util.HashMap;
@@ -119,11 +120,18 @@ record Checkpoint(
             readMap(reader, TableSignature::decode),
             readMembers(reader),
             readTransaction(reader));
-    // 0.10.0 ignores and omits this suffix.
+    return checkpoint.withMembers(checkpoint.members.withSlots(readSlots(reader)));
+  }
+
+  /** Reads two suffixes. 0.10.0 ignores and omits both, and 0.11.0 the second. */
+  private static PhysicalSlots.State readSlots(WireReader reader) {
     return reader.getRemainingBytes() == 0
-        ? checkpoint
-        : checkpoint.withMembers(
-            checkpoint.members.withSlots(readMap(reader, WireReader::readBoolean)));
+        ? PhysicalSlots.State.NONE
+        : new PhysicalSlots.State(
+            readMap(reader, WireReader::readBoolean),
+            reader.getRemainingBytes() == 0
+                ? null
+                : Set.copyOf(reader.readList(WireReader::readString)));
   }
 
   Checkpoint withState(
@@ -208,8 +216,12 @@ record Checkpoint(
     writeTransaction(writer);
     writeMap(
         writer,
-        members.isExplainedBySlot(),
+        members.slots().isExplainedBySlot(),
         (isExplained, output) -> output.writeBoolean(isExplained));
+    Set<String> slotNames = members.slots().knownNames();
+    if (slotNames != null) {
+      writer.writeList(List.copyOf(slotNames), (name, output) -> output.writeString(name));
+    }
     return writer.toByteArray();
   }
 

@@ -25,6 +25,8 @@ import org.postgresql.util.PSQLWarning;
  * flushes the WAL, so it also makes earlier asynchronous commits decodable. It waits for the
  * synchronous standbys, so a primary that can acknowledge nothing proves no freshness either.
  *
+ * <p>Once a second, a space and the ID of a {@link ServedPosition.Abort} follow the start time.
+ *
  * @param prefix unique to the session, because the start time is on this process's clock
  * @param senderPid the server process that streams to this session
  */
@@ -44,6 +46,11 @@ record FenceWriter(
   private static final Duration STREAM_ERROR_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration SETTINGS_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration ABORT_INTERVAL = Duration.ofSeconds(1);
+
+  private static final String ABORT_STATEMENTS =
+      "BEGIN; SELECT pg_current_xact_id()::text; ROLLBACK";
 
   private static final String QUERY =
       """
@@ -76,6 +83,7 @@ record FenceWriter(
     DatabaseClock clock = context.authority().getDatabaseClock();
     long nextLockPollNanos = Long.MIN_VALUE;
     long nextSettingsCheckNanos = Long.MIN_VALUE;
+    long nextAbortNanos = Long.MIN_VALUE;
     while (true) {
       long startNanos = context.clock().getAsLong();
       context.primaries().requireCurrent(primary);
@@ -85,10 +93,14 @@ record FenceWriter(
       long intervalMicros =
           TimeUnit.MICROSECONDS.convert(
               standbys.hasStandbys() ? PrimaryWatcher.limitPollInterval(interval) : interval);
+      String content = Long.toString(startNanos);
+      if (startNanos >= nextAbortNanos) {
+        nextAbortNanos = startNanos + ABORT_INTERVAL.toNanos();
+        content += " " + connection.queryTexts(ABORT_STATEMENTS).getFirst();
+      }
       long sentMicros = clock.readLocalMicros();
       List<Long> results =
-          connection.queryRows(
-              query, this::recordResult, prefix, Long.toString(startNanos), senderPid);
+          connection.queryRows(query, this::recordResult, prefix, content, senderPid);
       if (results.isEmpty() || startNanos >= nextSettingsCheckNanos) {
         nextSettingsCheckNanos = startNanos + SETTINGS_CHECK_INTERVAL.toNanos();
         requireCommitSettings();

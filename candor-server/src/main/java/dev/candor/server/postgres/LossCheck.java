@@ -35,6 +35,13 @@ record LossCheck(
   private static final long POLL_INTERVAL_MILLIS = 250;
   private static final String MISSING_FILE_STATE = "58P01";
 
+  /** {@code pg_xact_status} fails for an unassigned ID, and is NULL once vacuum has removed it. */
+  private static final String OTHER_OUTCOME_QUERY =
+      """
+      SELECT CASE WHEN id >= pg_snapshot_xmax(pg_current_snapshot()) THEN true ELSE pg_xact_status(id) <> 'aborted' END
+      FROM unnest(?::int8[]::text[]::xid8[]) id
+      """;
+
   /** Opens a connection that the end of the session aborts. */
   interface ConnectionFactory {
     SqlConnection openConnection() throws SQLException;
@@ -84,10 +91,17 @@ record LossCheck(
       return "its timeline %d may descend from a restored server that lacked %s"
           .formatted(primary.timeline(), position);
     } else if (timeline != primary.timeline()) {
-      return queryForkLsn(timeline) > changeLsn
-          ? null
-          : "its timeline %d does not contain %s on timeline %d"
-              .formatted(primary.timeline(), position, timeline);
+      long forkLsn = queryForkLsn(timeline);
+      if (forkLsn <= changeLsn) {
+        return "its timeline %d does not contain %s on timeline %d"
+            .formatted(primary.timeline(), position, timeline);
+      }
+      return control.queryBoolean(
+              OTHER_OUTCOME_QUERY,
+              (Object) stored.served().listAbortedXids(forkLsn).toArray(Long[]::new))
+          ? "its timeline %d descends from a restored server that may have lacked %s"
+              .formatted(primary.timeline(), position)
+          : null;
     } else if (control.queryBoolean("SELECT pg_current_wal_lsn() - '0/0' <= ?", changeLsn)) {
       return "its WAL ends before " + position;
     }

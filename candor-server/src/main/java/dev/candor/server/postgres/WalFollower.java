@@ -52,6 +52,7 @@ final class WalFollower implements AutoCloseable {
   private final FollowedTables tables;
   private final PreparedRows preparedRows;
   private @Nullable XidSnapshot visibleXids;
+  private ServedPosition.@Nullable Abort streamedAbort;
   private long probeNanos;
   private long nextProbeNanos = System.nanoTime();
 
@@ -133,6 +134,11 @@ final class WalFollower implements AutoCloseable {
         isResumedSlowly = transaction.isLarge();
         stored = transaction.commitChanges(tables.getSignatures(), members);
       }
+      if (streamedAbort != null) {
+        // The next write stores it.
+        stored = stored.withServed(stored.served().withAbort(streamedAbort));
+        streamedAbort = null;
+      }
       if (fence != null) {
         writer.runWhenSealed(
             version ->
@@ -208,9 +214,13 @@ final class WalFollower implements AutoCloseable {
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
             misplacedRows.applyMessage(logical.content(), tables::skipMarker, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {
+          String[] fields = logical.content().split(" ", 2);
           pendingFences.addFence(
               new PendingFences.Fence(
-                  Long.parseLong(logical.content()), commitLsn, transaction.getInstant()));
+                  Long.parseLong(fields[0]), commitLsn, transaction.getInstant()));
+          if (fields.length > 1) {
+            streamedAbort = new ServedPosition.Abort(Long.parseLong(fields[1]), commitLsn);
+          }
           completed = pendingFences.takeCompleted();
           transaction.setInstant(pendingFences.getProvenInstant());
           tables.applyFence(pendingFences.getCompletedNanos(), transaction);

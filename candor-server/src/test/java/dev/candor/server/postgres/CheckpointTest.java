@@ -7,9 +7,11 @@ import dev.candor.core.origin.Mutations;
 import dev.candor.core.origin.StoreKeys;
 import dev.candor.core.wire.WireWriter;
 import dev.candor.server.postgres.failover.Members;
+import dev.candor.server.postgres.failover.PhysicalSlots;
 import dev.candor.server.postgres.sql.WalMessage;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,7 +150,8 @@ class CheckpointTest {
                 List.of(new Members.Client("standby", "10.0.0.2", "slot", "10.0.0.2:5432")),
                 List.of("first"),
                 Map.of("second", new Members.ListedStandby("standby", "10.0.0.2:5432")),
-                Map.of("slot", true, "unseen", false)),
+                new PhysicalSlots.State(
+                    Map.of("slot", true, "unseen", false), Set.of("slot", "idle"))),
             new WalMessage.Begin(1, 2, 3));
 
     assertThat(loadCheckpoint(checkpoint.encode())).isEqualTo(checkpoint);
@@ -168,7 +171,7 @@ class CheckpointTest {
             Map.of(),
             Members.NONE,
             transaction,
-            new ServedPosition(500, "1.5", true));
+            new ServedPosition(500, "1.5", true, List.of(new ServedPosition.Abort(7, 600))));
     WireWriter formerPosition = new WireWriter();
     formerPosition.writeBoolean(true);
     formerPosition.writeLong(transaction.commitLsn());
@@ -179,6 +182,24 @@ class CheckpointTest {
         .isEqualTo(checkpoint);
     assertThat(migrateCheckpoint(formerPosition.toByteArray(), checkpoint.encode()).served())
         .isEqualTo(new ServedPosition(900, ""));
+    formerPosition.writeLong(500);
+    formerPosition.writeString("1.5");
+    formerPosition.writeBoolean(false);
+    assertThat(migrateCheckpoint(formerPosition.toByteArray(), checkpoint.encode()).served())
+        .isEqualTo(new ServedPosition(500, "1.5"));
+  }
+
+  @Test
+  void servedPositionKeepsTheAbortsAroundItsChangeAndTheLatest() {
+    ServedPosition position = ServedPosition.NONE;
+    for (long xid = 1; xid <= 30; xid++) {
+      position = position.withAbort(new ServedPosition.Abort(xid, 100 * xid));
+      position = xid == 10 ? position.withChangeLsn(1_050) : position;
+    }
+
+    assertThat(position.listAbortedXids(Long.MAX_VALUE))
+        .containsExactly(8L, 9L, 10L, 11L, 12L, 13L, 28L, 29L, 30L);
+    assertThat(position.listAbortedXids(1_200)).containsExactly(8L, 9L, 10L, 11L);
   }
 
   @Test

@@ -12,8 +12,6 @@ import java.util.Map;
  * @param provisionalCountsById by {@link WalSender#connectionId}
  * @param primaryHosts the hosts that last answered as the followed primary or as an earlier one.
  *     They cannot be promoted, so they need not answer
- * @param isExplainedBySlot true for each physical slot that a poll has seen active or that was
- *     ignored, and false for each that was used only between two sessions
  */
 public record Members(
     String systemId,
@@ -22,7 +20,7 @@ public record Members(
     List<Client> clients,
     List<String> primaryHosts,
     Map<String, ListedStandby> standbysByHost,
-    Map<String, Boolean> isExplainedBySlot) {
+    PhysicalSlots.State slots) {
   public static final Members NONE =
       new Members("", List.of(), Map.of(), List.of(), List.of(), Map.of());
 
@@ -64,10 +62,10 @@ public record Members(
         clients,
         primaryHosts,
         standbysByHost,
-        Map.of());
+        PhysicalSlots.State.NONE);
   }
 
-  public Members withSlots(Map<String, Boolean> newSlots) {
+  public Members withSlots(PhysicalSlots.State newSlots) {
     return new Members(
         systemId,
         standbyNames,
@@ -91,6 +89,6 @@ public record Members(
         clients,
         primaryHosts,
         standbysByHost,
-        isExplainedBySlot);
+        slots);
   }
 }

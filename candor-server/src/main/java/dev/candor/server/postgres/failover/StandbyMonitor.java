@@ -42,7 +42,7 @@ public final class StandbyMonitor {
     startNanos = clock.getAsLong();
     primaryHosts = stored.primaryHosts();
     connected = new ConnectedStandbys(primary, stored);
-    slots = new PhysicalSlots(stored.isExplainedBySlot(), polledLsn);
+    slots = new PhysicalSlots(stored.slots(), polledLsn, primaries.getConfig().fenceInterval());
   }
 
   /** Must run between the start of each fence and its commit. */
@@ -57,7 +57,9 @@ public final class StandbyMonitor {
             : Long.parseLong(connection.queryText("SELECT pg_current_wal_insert_lsn() - '0/0'"));
     privilegeError = HostCheck.findPrivilegeError(connection, senders, config);
     connected.recordPoll(listed, senders, config::isIgnored, primaryLsn, clock.getAsLong());
-    slots.pollSlots(connection, config::isIgnored, clock.getAsLong());
+    long queryNanos = clock.getAsLong();
+    List<PhysicalSlots.Slot> queried = PhysicalSlots.querySlots(connection);
+    slots.recordPoll(queried, config::isIgnored, queryNanos, clock.getAsLong());
     primaryHosts = listed.listPrimaryHosts(primary, primaryHosts);
   }
 
@@ -83,6 +85,6 @@ public final class StandbyMonitor {
   }
 
   public Members getMembers() {
-    return connected.getMembers(primaryHosts).withSlots(slots.getStates());
+    return connected.getMembers(primaryHosts).withSlots(slots.getState());
   }
 }
