@@ -86,17 +86,24 @@ class PostgresUnreportedChangesIT {
     cluster.assertFresh("/filtered/1", PostgresCluster.formatItem(1, restriction));
   }
 
-  @Test
-  @ExpectedToFail("an entry that was removed again leaves no trace in the catalog or the stream")
-  void restrictedEntryOfAPartitionThatIsRemovedUnobservedHidesNoChange() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"ADD", "SET"})
+  void restrictedEntryOfAPartitionThatIsRemovedUnobservedHidesNoChange(String action)
+      throws Exception {
     awaitTable("refiltered");
+    String otherEntries =
+        action.equals("ADD")
+            ? ""
+            : database.queryText(
+                "SELECT string_agg('ONLY ' || prrelid::regclass || ', ', '') FROM pg_publication_rel");
     executeUnobserved(
         """
-        ALTER PUBLICATION candor_main_0 ADD TABLE refiltered_1 WHERE (id > 100);
-        UPDATE refiltered SET value = 'new';
+        ALTER PUBLICATION candor_main_0 %1$s TABLE %2$s refiltered_1 WHERE (id > 100);
+        UPDATE refiltered SET value = '%1$s';
         ALTER PUBLICATION candor_main_0 DROP TABLE refiltered_1
-        """);
-    cluster.assertFresh("/refiltered/1", PostgresCluster.formatItem(1, "new"));
+        """
+            .formatted(action, otherEntries));
+    cluster.assertFresh("/refiltered/1", PostgresCluster.formatItem(1, action));
   }
 
   /** Only a server before 15.15, 16.11 or 17.7 accepts the MERGE; see {@code postgres.bin}. */

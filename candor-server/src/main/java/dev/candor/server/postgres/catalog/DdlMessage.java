@@ -27,6 +27,9 @@ public record DdlMessage(
   /** A rewrite reason: a column's values were converted. */
   public static final int COLUMN_TYPE = 4;
 
+  /** Candor's own rewrite reason: the relation was published with a row filter or a column list. */
+  public static final int RESTRICTED_ENTRY = 256;
+
   /** Returns null if {@code content} names no relation, as the message for other DDL does. */
   public static @Nullable DdlMessage parse(String content) {
     JsonNode fields;

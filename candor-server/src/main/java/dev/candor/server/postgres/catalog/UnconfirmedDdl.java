@@ -79,6 +79,9 @@ public final class UnconfirmedDdl {
       DdlMessage message, int xid, TableSchema table, TableSignature signature) {
     if (message.rewriteReasons() == 0) {
       applyAttachment(message, xid);
+    } else if (message.rewriteReasons() == DdlMessage.RESTRICTED_ENTRY) {
+      throw new SourceException.CopyRequired(
+          "a partition was published with a row filter or a column list");
     } else if (mayChangeRows(message, table, signature)) {
       throw new SourceException.CopyRequired("it was rewritten");
     }

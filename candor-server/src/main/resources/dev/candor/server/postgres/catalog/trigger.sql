@@ -49,6 +49,22 @@ BEGIN
 END
 $emit$;
 
+-- A partition's own entry with a row filter or a column list hides its changes from Candor, and can
+-- be removed again before an origin reads the catalog. This writes a message for each such entry.
+CREATE FUNCTION candor_ddl.emit_restrictions() RETURNS event_trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $restrictions$
+BEGIN
+  PERFORM pg_logical_emit_message(true, 'candor.ddl', json_build_object(
+    'tables', ARRAY(SELECT pg_partition_ancestors(prrelid)::int8),
+    'relations', ARRAY[prrelid::int8],
+    'rewrite_reasons', 256)::text)
+  FROM pg_event_trigger_ddl_commands() JOIN pg_publication_rel r ON r.oid = objid
+    JOIN pg_publication p ON p.oid = prpubid
+  WHERE classid = 'pg_publication_rel'::regclass AND pubname ~ '^candor_.+_[0-9]+$'
+    AND (prqual IS NOT NULL OR prattrs IS NOT NULL);
+END
+$restrictions$;
+
 -- PostgreSQL rejects UPDATE and DELETE of a published table without a replica identity. This sets
 -- REPLICA IDENTITY FULL on one that Candor publishes, and DEFAULT again if the same session adds a
 -- primary key. It has only the privileges of the application's role, and never fails its statement.
@@ -97,11 +113,14 @@ $identity$;
 CREATE EVENT TRIGGER candor_ddl_end ON ddl_command_end EXECUTE FUNCTION candor_ddl.emit_messages();
 CREATE EVENT TRIGGER candor_ddl_drop ON sql_drop EXECUTE FUNCTION candor_ddl.emit_messages();
 CREATE EVENT TRIGGER candor_ddl_rewrite ON table_rewrite EXECUTE FUNCTION candor_ddl.emit_messages();
+CREATE EVENT TRIGGER candor_ddl_publication ON ddl_command_end WHEN TAG IN ('ALTER PUBLICATION')
+  EXECUTE FUNCTION candor_ddl.emit_restrictions();
 CREATE EVENT TRIGGER candor_ddl_identity ON ddl_command_end
   WHEN TAG IN ('ALTER TABLE', 'CREATE SCHEMA', 'CREATE TABLE', 'DROP INDEX')
   EXECUTE FUNCTION candor_ddl.set_identities();
 ALTER EVENT TRIGGER candor_ddl_end ENABLE ALWAYS;
 ALTER EVENT TRIGGER candor_ddl_drop ENABLE ALWAYS;
 ALTER EVENT TRIGGER candor_ddl_rewrite ENABLE ALWAYS;
+ALTER EVENT TRIGGER candor_ddl_publication ENABLE ALWAYS;
 ALTER EVENT TRIGGER candor_ddl_identity ENABLE ALWAYS;
 COMMIT;
