@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class AuditLog implements AutoCloseable {
   static final String ROUNDS_DIRECTORY = "rounds";
 
-  /** A write of a run that has ended may still take effect, so the next runs use other keys. */
-  private static final int KEY_SET_COUNT = 4;
+  private static final String PROGRESS_FILE = "progress.json";
+  private static final String GROUPING_FILE = "groups.json";
 
   /** Bounds the disk space that a lasting violation takes. */
   private static final long HISTORY_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
@@ -66,9 +66,31 @@ final class AuditLog implements AutoCloseable {
     return LocalDate.ofInstant(Instant.ofEpochMilli(unixMillis), ZoneOffset.UTC);
   }
 
-  /** Returns a path segment that no other auditor, and no recent run of this one, has. */
+  /** Returns a path segment that no other auditor has. */
   String getKeySetName() {
-    return identity.auditorId + "-" + identity.runNumber % KEY_SET_COUNT;
+    return identity.auditorId;
+  }
+
+  @Nullable Progress loadProgress() {
+    return loadFile(PROGRESS_FILE, Progress.class);
+  }
+
+  void saveProgress(Progress progress) {
+    JsonFiles.write(directory.resolve(PROGRESS_FILE), progress);
+  }
+
+  EdgeList.@Nullable Grouping loadGrouping() {
+    return loadFile(GROUPING_FILE, EdgeList.Grouping.class);
+  }
+
+  void saveGrouping(EdgeList.Grouping grouping) {
+    JsonFiles.write(directory.resolve(GROUPING_FILE), grouping);
+  }
+
+  /** Returns null if the file is missing, or empty as after a power loss. */
+  private <T> @Nullable T loadFile(String name, Class<T> type) {
+    Path file = directory.resolve(name);
+    return file.toFile().length() == 0 ? null : JsonFiles.read(file, type);
   }
 
   void appendRecord(RoundRecord round) throws IOException {

@@ -2,6 +2,7 @@ package dev.candor.cli.auditor;
 
 import dev.candor.checker.Write;
 import dev.candor.cli.auditor.EdgeList.Group;
+import dev.candor.cli.auditor.Progress.PlannedWrite;
 import dev.candor.client.Version;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +39,7 @@ final class Auditor {
   private final AuditLog log;
   private final AuditMetrics metrics;
   private final RoundChecker checker;
+  private Progress progress = new Progress(0, 0, List.of());
 
   Auditor(
       CanaryClient client,
@@ -59,24 +60,33 @@ final class Auditor {
   /** Runs at least one round, and without a {@code duration} never returns. */
   void runRounds(@Nullable Duration duration) throws IOException, InterruptedException {
     long startNanos = client.readNanos();
-    // A restarted auditor must not favor the first groups.
-    List<Group> firstGroups = edges.listGroups(sampleSize);
-    int nextIndex =
-        firstGroups.get(ThreadLocalRandom.current().nextInt(firstGroups.size())).index();
+    progress = Objects.requireNonNullElse(log.loadProgress(), progress);
+    progress
+        .recentWrites()
+        .forEach(write -> checker.addEarlierWrite(client.describeUnknown(write)));
+    EdgeList.Grouping savedGrouping = log.loadGrouping();
+    if (savedGrouping != null && savedGrouping.sampleSize() == sampleSize) {
+      edges.restoreGrouping(savedGrouping);
+    }
     LOGGER.info("Auditing {} shards with keys below {}", canaries.shardCount(), canaries.prefix());
-    for (long cycle = 0; ; ) {
+    while (true) {
       long nextNanos = client.readNanos() + ROUND_INTERVAL_NANOS;
       List<Group> groups = edges.listGroups(sampleSize);
+      EdgeList.Grouping grouping = edges.getGrouping(sampleSize);
+      if (!grouping.equals(savedGrouping)) {
+        log.saveGrouping(grouping);
+        savedGrouping = grouping;
+      }
       // A position in the list would skip or repeat a group whenever an earlier one is empty.
-      int lowestIndex = nextIndex;
       Group group =
           groups.stream()
-              .filter(candidate -> candidate.index() >= lowestIndex)
+              .filter(candidate -> candidate.index() >= progress.nextIndex())
               .findFirst()
               .orElse(groups.getFirst());
-      cycle += group.index() < lowestIndex ? 1 : 0;
-      nextIndex = group.index() + 1;
-      runRound(group, cycle);
+      progress = progress.startRound(group.index());
+      runRound(group, progress.cycle());
+      progress = progress.finishRound();
+      log.saveProgress(progress);
       if (duration != null
           && Math.max(nextNanos, client.readNanos()) - startNanos >= duration.toNanos()) {
         return;
@@ -93,8 +103,11 @@ final class Auditor {
             .toList();
     List<EdgeVisit> visits =
         group.edges().stream().map(edge -> new EdgeVisit(client, edge)).toList();
+    List<PlannedWrite> planned = keys.stream().map(PlannedWrite::create).toList();
+    progress = progress.withWrites(planned);
+    log.saveProgress(progress);
     List<Write> writes = new ArrayList<>();
-    long timeMillis = visitEdges(visits, keys, nextKeys, writes);
+    long timeMillis = visitEdges(visits, planned, nextKeys, writes);
 
     RoundChecker.Result result =
         checker.checkRound(
@@ -117,8 +130,9 @@ final class Auditor {
 
   /** Adds the writes to {@code writes}, and returns the Unix time at which they had ended. */
   private long visitEdges(
-      List<EdgeVisit> visits, List<String> keys, List<String> nextKeys, List<Write> writes)
+      List<EdgeVisit> visits, List<PlannedWrite> planned, List<String> nextKeys, List<Write> writes)
       throws InterruptedException {
+    List<String> keys = planned.stream().map(PlannedWrite::key).toList();
     CountDownLatch firstReads = new CountDownLatch(visits.size());
     CompletableFuture<@Nullable Write> followed = new CompletableFuture<>();
     List<Future<?>> tasks = new ArrayList<>();
@@ -139,8 +153,8 @@ final class Auditor {
       }
       try {
         var _ = firstReads.await(FIRST_READS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        for (String key : keys) {
-          writes.add(client.writeKey(key, listVersions(writes)));
+        for (PlannedWrite write : planned) {
+          writes.add(client.writeKey(write, listVersions(writes)));
         }
       } finally {
         followed.complete(RoundRecord.findLastAcknowledged(writes));

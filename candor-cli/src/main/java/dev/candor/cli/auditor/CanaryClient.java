@@ -24,7 +24,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -106,9 +105,16 @@ final class CanaryClient implements AutoCloseable {
     }
   }
 
-  /** Writes a body that no other write has. */
-  Write writeKey(String key, List<Version> after) {
-    byte[] body = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
+  /** Returns {@code write} of an earlier run as an event that has just ended without an answer. */
+  Write describeUnknown(Progress.PlannedWrite write) {
+    long nowNanos = readNanos();
+    Item item = Item.of(write.key(), null, write.body().getBytes(StandardCharsets.UTF_8));
+    return new Write(nowNanos, nowNanos, Write.Outcome.INDETERMINATE, List.of(item), List.of());
+  }
+
+  Write writeKey(Progress.PlannedWrite write, List<Version> after) {
+    String key = write.key();
+    byte[] body = write.body().getBytes(StandardCharsets.UTF_8);
     long invokedNanos = readNanos();
     Version version = null;
     Write.Outcome outcome = Write.Outcome.ACKNOWLEDGED;

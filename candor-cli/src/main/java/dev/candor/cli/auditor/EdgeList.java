@@ -28,6 +28,9 @@ final class EdgeList {
   /** The edges of one round. {@code groupCount} is that of the first listing. */
   record Group(int index, int groupCount, int listedEdgeCount, List<Edge> edges) {}
 
+  /** What a restarted auditor needs to give each edge its group again. */
+  record Grouping(int sampleSize, int groupCount, Map<String, Integer> groupIndexesByName) {}
+
   /** Reads the current edges. */
   interface Source {
     List<Edge> readEdges() throws IOException;
@@ -56,8 +59,8 @@ final class EdgeList {
         LoggerFactory.getLogger(EdgeList.class).warn("Keeping the previous edges: {}", lastFailure);
       }
     }
-    if (++roundCount == 1) {
-      // A hash gives the same groups to a restarted auditor.
+    roundCount++;
+    if (firstGroupCount == 0) {
       firstGroupCount = Math.ceilDiv(edges.size(), sampleSize);
       edges.forEach(edge -> assignGroup(edge, Keys.getShard(edge.name, firstGroupCount)));
     }
@@ -66,6 +69,20 @@ final class EdgeList {
     return edgesByGroup.entrySet().stream()
         .map(group -> new Group(group.getKey(), firstGroupCount, edges.size(), group.getValue()))
         .toList();
+  }
+
+  Grouping getGrouping(int sampleSize) {
+    Map<String, Integer> groupIndexesByName = new HashMap<>();
+    assignmentsByName.forEach(
+        (name, assignment) -> groupIndexesByName.put(name, assignment.groupIndex));
+    return new Grouping(sampleSize, firstGroupCount, groupIndexesByName);
+  }
+
+  /** Must precede {@link #listGroups}. */
+  void restoreGrouping(Grouping grouping) {
+    firstGroupCount = grouping.groupCount;
+    grouping.groupIndexesByName.forEach(
+        (name, groupIndex) -> assignmentsByName.put(name, new Assignment(groupIndex, roundCount)));
   }
 
   /** New edges join the first groups that have fewer than {@code sampleSize}. */

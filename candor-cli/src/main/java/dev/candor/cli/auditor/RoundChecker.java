@@ -54,6 +54,11 @@ final class RoundChecker {
     this.keyPrefix = keyPrefix;
   }
 
+  /** Adds a write of an earlier run, which no round counts. */
+  void addEarlierWrite(Write write) {
+    memory.addWrite(write);
+  }
+
   /** {@code keys} are all that the round has read or written. */
   Result checkRound(List<String> keys, List<Write> writes, List<Read> reads) {
     List<Write> earlierWrites = memory.listWrites(keys);

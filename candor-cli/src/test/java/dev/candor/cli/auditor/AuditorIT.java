@@ -28,7 +28,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the auditor against real clusters, one of which has edges with a broken lease rule. */
 class AuditorIT {
@@ -78,9 +77,6 @@ class AuditorIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each run has new keys, which an edge without a lease has not cached",
-      withExceptions = AssertionError.class)
   void restartedAuditorCatchesAnEdgeThatWasAlreadyStale() throws Exception {
     try (LocalCluster cluster =
         startCluster("--edge-java-options=-Xbootclasspath/a:" + writeBrokenLeaseRule())) {

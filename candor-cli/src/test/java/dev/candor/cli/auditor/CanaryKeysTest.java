@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.candor.checker.Item;
+import dev.candor.checker.Read;
 import dev.candor.checker.Write;
 import dev.candor.client.Keys;
 import dev.candor.client.Version;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -88,6 +91,52 @@ class CanaryKeysTest {
                     groupsByName.computeIfAbsent(edge.name(), _ -> group.index()) == group.index());
       }
     }
+  }
+
+  @Test
+  void restartedAuditorKeepsTheGroupsOfAFleetThatHasGrown(@TempDir Path directory)
+      throws IOException {
+    List<EdgeList.Edge> edges =
+        IntStream.range(0, 100)
+            .mapToObj(index -> new EdgeList.Edge("edge-" + index, URI.create("http://a")))
+            .toList();
+    int[] edgeCount = {64};
+    var first = new EdgeList(() -> edges.subList(0, edgeCount[0]));
+    first.listGroups(8);
+    edgeCount[0] = 100;
+    List<EdgeList.Group> expected = first.listGroups(8);
+    try (AuditLog log = AuditLog.open(directory)) {
+      log.saveGrouping(first.getGrouping(8));
+    }
+
+    var restarted = new EdgeList(() -> edges);
+    try (AuditLog log = AuditLog.open(directory)) {
+      restarted.restoreGrouping(log.loadGrouping());
+    }
+
+    assertThat(restarted.listGroups(8)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateWriteOfAnEarlierRunIsValidOnlyIfItWasSaved(boolean isSaved) {
+    var checker = new RoundChecker("/");
+    if (isSaved) {
+      checker.addEarlierWrite(
+          new Write(
+              0, 0, Write.Outcome.INDETERMINATE, List.of(new Item("/a", null, 7)), List.of()));
+    }
+    long readNanos = TimeUnit.SECONDS.toNanos(4);
+    List<Item> late = List.of(new Item("/a", new Version(0, 3, 0), 7));
+
+    RoundChecker.Result result =
+        checker.checkRound(
+            List.of("/a"),
+            List.of(createWrite(2, Write.Outcome.ACKNOWLEDGED)),
+            List.of(
+                new Read("edge", readNanos, readNanos + 1, Read.Outcome.SERVED, late, List.of())));
+
+    assertThat(result.report().isValid()).isEqualTo(isSaved);
   }
 
   @Test
