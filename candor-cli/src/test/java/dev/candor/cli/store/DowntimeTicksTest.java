@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A single copy whose ticks lead its wall clock restarts. Clients have extrapolated those ticks.
@@ -78,9 +78,6 @@ class DowntimeTicksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The offsets are saved up to 1 s after the ticks that have the lead",
-      withExceptions = AssertionError.class)
   void ticksCountTheDowntimeIfTheirLeadWasNotSaved() throws Exception {
     shiftOffsets(-LEAD_TICKS, 0);
     Thread.sleep(2_000);
@@ -102,6 +99,7 @@ class DowntimeTicksTest {
   }
 
   private void shiftOffsets(long tickMillis, long wallMillis) throws IOException {
+    FileTime comparedTime = Files.getLastModifiedTime(offsetsFile);
     String[] offsets = Files.readString(offsetsFile).split(" ", 3);
     Files.writeString(
         offsetsFile,
@@ -110,5 +108,6 @@ class DowntimeTicksTest {
                 Long.parseLong(offsets[0]) + tickMillis,
                 Long.parseLong(offsets[1]) + wallMillis,
                 offsets[2]));
+    Files.setLastModifiedTime(offsetsFile, comparedTime);
   }
 }

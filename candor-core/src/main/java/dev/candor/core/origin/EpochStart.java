@@ -1,6 +1,5 @@
 package dev.candor.core.origin;
 
-import dev.candor.client.TickRange;
 import dev.candor.core.causal.ColdStart;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.Position;
@@ -59,7 +58,7 @@ record EpochStart(
     byte[] storedChain = view.get(StoreKeys.forEpochChain());
     // The clock keeps the jumps of accepted losses, so that ticks still count the downtime.
     long clockTick = EpochChain.addLossJumps(plan.clockTick, metadata.ceilingTick);
-    long skippedTicks = clock.isDowntimeUnknown() ? TickRange.MAX_EXTRAPOLATED_TICKS : 0;
+    long skippedTicks = clock.computeSkippedTicks(plan.clockTick, metadata.ceilingTick);
     long startTick =
         clock.getTickAbove(Math.max(clockTick - 1, metadata.ceilingTick + skippedTicks));
     long incarnation = 1;

@@ -89,7 +89,7 @@ final class Leadership {
     if (opened instanceof Opened(EpochStart start, StoreSnapshot snapshot)) {
       opened = null;
       // The stored ceiling now covers the downtime.
-      context.clock().setDowntimeUnknown(false);
+      context.clock().clearDowntime();
       chain = start.chain();
       metadata = start.metadata();
       checkPeerPositions(nowNanos);

@@ -169,9 +169,12 @@ public final class OriginNode implements StateMachine {
     context.clock().setUncountedNanosSource(source);
   }
 
-  /** Takes the tick that an earlier run's clock would show now. Must precede the first poll. */
-  public void resumeClock(long tick, long nowNanos) {
-    context.clock().advanceTo(tick, nowNanos);
+  /**
+   * Takes the tick that an earlier run's clock would show now, and the last one at which it had
+   * every jump. Must precede the first poll.
+   */
+  public void resumeClock(long tick, long synchronizedTick, long nowNanos) {
+    context.clock().resumeTicks(tick, synchronizedTick, nowNanos);
   }
 
   /**

@@ -32,9 +32,10 @@ final class ServingLeaderProbe {
     return servingNanos >= sinceNanos;
   }
 
-  /** Records that a replica served at or after {@code timeNanos}. */
+  /** Records that a replica served at or after {@code timeNanos}, whose tick the clock has. */
   void recordServing(long timeNanos) {
     servingNanos = Math.max(servingNanos, timeNanos);
+    context.clock().recordSynchronization(context.clock().getTick(timeNanos));
   }
 
   /** Queries the other replicas if that is due, and returns when it is due again. */

@@ -18,12 +18,21 @@ final class TickClock {
   private static final long MAX_UNCOUNTED_TICKS =
       TickRange.MAX_EXTRAPOLATED_TICKS - LeaseClock.JUMP_NANOS / NANOS_PER_TICK;
 
+  /** Exceeds {@link GroupCommit#RESERVED_TICKS} plus the interval of the synchronizations. */
+  private static final long MAX_CEILING_LEAD_TICKS = 2_000;
+
   private final long intervalTicks;
   private long baseTick;
   private long baseNanos;
   private LongSupplier uncountedNanosSource = () -> 0;
   private long addedNanos;
   private volatile boolean isDowntimeUnknown;
+
+  /** The last tick at which the clock had every jump of its shard's ticks, or 0. */
+  private volatile long synchronizedTick;
+
+  /** The sum of the jumps since {@link #synchronizedTick}. */
+  private volatile long jumpedTicks;
 
   TickClock(OriginSettings settings) {
     intervalTicks = settings.tickMillis();
@@ -44,6 +53,40 @@ final class TickClock {
 
   void setDowntimeUnknown(boolean isUnknown) {
     isDowntimeUnknown = isUnknown;
+  }
+
+  /** Records that the clock had every jump of its shard's ticks when it showed {@code tick}. */
+  void recordSynchronization(long tick) {
+    synchronizedTick = tick;
+    jumpedTicks = 0;
+  }
+
+  /** Continues the clock of an earlier run, which would show {@code tick} now. */
+  void resumeTicks(long tick, long lastSynchronizedTick, long nowNanos) {
+    advanceTo(tick, nowNanos);
+    synchronizedTick = lastSynchronizedTick;
+    jumpedTicks = Math.max(0, getTick(nowNanos) - tick);
+  }
+
+  /** Records that the stored ceiling covers the downtime. */
+  void clearDowntime() {
+    isDowntimeUnknown = false;
+    synchronizedTick = 0;
+  }
+
+  /**
+   * Returns how far above {@code ceilingTick} an epoch must begin while the clock shows {@code
+   * clockTick}. If the ceiling rose far beyond {@link #synchronizedTick}, the clock may lack a
+   * jump, and the time since then bounds the downtime. Thread-safe.
+   */
+  long computeSkippedTicks(long clockTick, long ceilingTick) {
+    long lastTick = synchronizedTick;
+    if (isDowntimeUnknown) {
+      return TickRange.MAX_EXTRAPOLATED_TICKS;
+    } else if (lastTick == 0 || ceilingTick - lastTick <= MAX_CEILING_LEAD_TICKS) {
+      return 0;
+    }
+    return Math.clamp(clockTick - jumpedTicks - lastTick, 0, TickRange.MAX_EXTRAPOLATED_TICKS);
   }
 
   /** Returns the highest multiple of the interval that the clock has reached. */
@@ -70,7 +113,10 @@ final class TickClock {
   /** Jumps to {@code tick} if it is ahead. Only a tick that an origin has reached may be passed. */
   void advanceTo(long tick, long nowNanos) {
     addUncountedTime();
-    if (tick - baseTick > Math.max(0, nowNanos - baseNanos) / NANOS_PER_TICK) {
+    long jump = tick - baseTick - Math.max(0, nowNanos - baseNanos) / NANOS_PER_TICK;
+    if (jump > 0) {
+      long totalJump = jumpedTicks + jump; // Only the calling thread writes it.
+      jumpedTicks = totalJump;
       baseTick = tick;
       baseNanos = nowNanos;
     }

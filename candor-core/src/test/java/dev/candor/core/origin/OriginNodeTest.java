@@ -577,9 +577,6 @@ class OriginNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No follower has learned of the step, so the successor begins at the stored ceiling",
-      withExceptions = AssertionError.class)
   void ticksCountTheDowntimeOfAFailoverRightAfterAClockStep() {
     assertThat(measureFailoverTicks(60_000, 5_000)).isGreaterThanOrEqualTo(5_000);
   }

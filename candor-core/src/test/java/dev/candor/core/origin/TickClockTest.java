@@ -25,6 +25,25 @@ class TickClockTest {
     assertThat(clock.getTick(nowNanos)).isEqualTo(START_TICK + expectedTicks);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "700, 20000, 0",
+    "60000, 20000, 20000",
+    "60000, 90000, 90000",
+    "60000, 900000, 110000"
+  })
+  void epochSkipsTheDowntimeOnlyIfTheCeilingShowsAMissedJump(
+      long ceilingLead, long downtimeMillis, long expectedTicks) {
+    clock.recordSynchronization(START_TICK);
+    clock.advanceTo(START_TICK + 5_000, 0);
+    long clockTick = clock.getTick(downtimeMillis * 1_000_000);
+
+    assertThat(clock.computeSkippedTicks(clockTick, START_TICK + ceilingLead))
+        .isEqualTo(expectedTicks);
+    clock.clearDowntime();
+    assertThat(clock.computeSkippedTicks(clockTick, START_TICK + ceilingLead)).isZero();
+  }
+
   @Test
   void reportedTickDoesNotCountASuspendTwice() {
     clock.setUncountedNanosSource(leaseClock::getUncountedNanos);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the wall clock's offset is the same at the next start, both clocks have measured the same
  * downtime. After a reboot, a suspend or a step, neither is trusted.
+ *
+ * <p>The file's modification time says when the offsets were last compared, so that a later jump of
+ * the ticks shows in the stored ceiling.
  */
 final class ClockOffsetFile implements AutoCloseable {
   private static final long TOLERANCE_MILLIS = 1_000;
@@ -40,6 +43,7 @@ final class ClockOffsetFile implements AutoCloseable {
 
   private final String bootId;
   private final PeerStateFile file;
+  private final Path path;
   private final OriginNode node;
   private final MeshTransport transport;
   private final PeriodicSaver saver;
@@ -52,6 +56,7 @@ final class ClockOffsetFile implements AutoCloseable {
     this.node = node;
     transport = context.transport();
     file = new PeerStateFile(directory, DataDirectory.CLOCK_OFFSETS_FILE);
+    path = directory.resolve(DataDirectory.CLOCK_OFFSETS_FILE);
     node.setUncountedNanosSource(context.clock()::getUncountedNanos);
     String text = file.readText();
     if (text != null) {
@@ -59,7 +64,11 @@ final class ClockOffsetFile implements AutoCloseable {
       Offsets current = Offsets.measure(0);
       if (stored != null && stored.hasWallOffsetOf(current)) {
         savedOffsets = stored;
-        node.resumeClock(stored.tickMillis - current.tickMillis, context.clock().readNanos());
+        long comparedMillis = Files.getLastModifiedTime(path).toMillis() - stored.wallMillis;
+        node.resumeClock(
+            stored.tickMillis - current.tickMillis,
+            stored.tickMillis + comparedMillis,
+            context.clock().readNanos());
       } else {
         node.recordUnknownDowntime();
         // This run's ticks invalidate the offsets, even if the wall clock returns to them.
@@ -79,19 +88,27 @@ final class ClockOffsetFile implements AutoCloseable {
   }
 
   private void saveOffsets() throws InterruptedException, ExecutionException {
+    long startMillis = System.currentTimeMillis();
     Offsets offsets = transport.submit(this::measureOffsets).get();
-    if (offsets != null
-        && (savedOffsets == null
-            || !offsets.hasWallOffsetOf(savedOffsets)
-            || offsets.tickMillis - savedOffsets.tickMillis > TOLERANCE_MILLIS)
-        && file.writeText(offsets.tickMillis + " " + offsets.wallMillis + " " + bootId + "\n")) {
-      savedOffsets = offsets;
+    if (offsets == null) {
+      return;
+    }
+    boolean isSaved =
+        savedOffsets != null
+            && offsets.hasWallOffsetOf(savedOffsets)
+            && offsets.tickMillis - savedOffsets.tickMillis <= TOLERANCE_MILLIS;
+    if (isSaved
+        || file.writeText(offsets.tickMillis + " " + offsets.wallMillis + " " + bootId + "\n")) {
+      savedOffsets = isSaved ? savedOffsets : offsets;
+      // After a failure, the next start at most skips more ticks.
+      var _ = path.toFile().setLastModified(startMillis);
     }
   }
 
   private @Nullable Offsets measureOffsets(long nowNanos) {
     long tick = node.getClockTick(nowNanos);
-    return tick == 0 ? null : Offsets.measure(tick);
+    // Until a replica has served, the clock may lack a jump that only the file's time reveals.
+    return tick == 0 || node.isColdStart() ? null : Offsets.measure(tick);
   }
 
   /** Returns null if {@code text} is damaged, or of another boot. */
