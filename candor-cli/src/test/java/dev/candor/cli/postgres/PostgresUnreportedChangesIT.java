@@ -22,7 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PostgresUnreportedChangesIT {
   private static final List<String> PLAIN_TABLES = List.of("flags", "fees", "rewritten", "merged");
   private static final List<String> PARTITIONED_TABLES =
-      List.of("part_fees", "filtered", "refiltered", "attached", "transient");
+      List.of("part_fees", "filtered", "refiltered", "attached", "transient", "masked", "analyzed");
 
   private static PostgresServer server;
   private static TestDatabase database;
@@ -154,20 +154,62 @@ class PostgresUnreportedChangesIT {
   }
 
   @Test
-  @ExpectedToFail("neither the catalog nor the stream has a trace of the attachment")
   void loadedPartitionThatIsAttachedAndDroppedWithoutEventTriggersUnobservedWithholdsItsTable()
       throws Exception {
     assumeTrue(queryVersion() >= 170_000);
-    createLoadedPartition("transient");
+    attachAndDropPartition("transient", "");
+  }
+
+  @Test
+  @ExpectedToFail("the other DDL invalidates the table too, and leaves the same catalog and stream")
+  void loadedPartitionThatIsAttachedAndDroppedBesideOtherDdlWithholdsItsTable() throws Exception {
+    assumeTrue(queryVersion() >= 170_000);
+    attachAndDropPartition("masked", "BEGIN; CREATE INDEX ON masked (value); COMMIT;");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ANALYZE analyzed",
+        "VACUUM ANALYZE",
+        "BEGIN; DELETE FROM analyzed; ANALYZE analyzed; SELECT pg_sleep(0.5); COMMIT",
+        "CREATE INDEX ON analyzed (value); CREATE INDEX ON analyzed (value)",
+        "CREATE TEMPORARY TABLE scratch ()",
+        "BEGIN; CREATE INDEX ON analyzed (value); INSERT INTO analyzed_2 SELECT generate_series(3, 20000); COMMIT"
+      })
+  void invalidationOfAPartitionedTableWithAnotherCauseCopiesNothing(String statements)
+      throws Exception {
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS analyzed_2 (id int); CREATE INDEX ON analyzed (value)");
+    awaitPollWithoutDdl();
+    database.execute(statements);
+    awaitPollWithoutDdl();
+
+    assertThat(cluster.nodes().readLog("origin-0"))
+        .doesNotContain("table analyzed needs a copy, because a partition may");
+  }
+
+  private static void attachAndDropPartition(String table, String otherStatements)
+      throws Exception {
+    createLoadedPartition(table);
+    awaitPollWithoutDdl();
     executeUnobserved(
         """
-        SET event_triggers = off;
-        BEGIN; ALTER TABLE transient ATTACH PARTITION transient_2 FOR VALUES IN (2); UPDATE flags SET value = 'attached'; COMMIT;
-        BEGIN; DROP TABLE transient_2; UPDATE flags SET value = 'dropped'; COMMIT
-        """);
-    cluster.awaitBody("/flags/1", PostgresCluster.formatItem(1, "dropped"));
+        %2$s SET event_triggers = off;
+        BEGIN; ALTER TABLE %1$s ATTACH PARTITION %1$s_2 FOR VALUES IN (2); UPDATE flags SET value = 'attached'; COMMIT;
+        BEGIN; DROP TABLE %1$s_2; UPDATE flags SET value = 'dropped %1$s'; COMMIT
+        """
+            .formatted(table, otherStatements));
+    cluster.awaitBody("/flags/1", PostgresCluster.formatItem(1, "dropped " + table));
 
-    assertThat(cluster.nodes().readLog("origin-0")).contains("table transient needs a copy");
+    assertThat(cluster.nodes().readLog("origin-0")).contains("table " + table + " needs a copy");
+  }
+
+  /** Returns once no earlier DDL can explain an invalidation. */
+  private static void awaitPollWithoutDdl() throws InterruptedException {
+    cluster.awaitFence();
+    Thread.sleep(Duration.ofMillis(150));
+    cluster.awaitFence();
   }
 
   private static void createTable(String table, String suffix, StringBuilder settings)

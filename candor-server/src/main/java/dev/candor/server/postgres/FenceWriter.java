@@ -25,8 +25,6 @@ import org.postgresql.util.PSQLWarning;
  * flushes the WAL, so it also makes earlier asynchronous commits decodable. It waits for the
  * synchronous standbys, so a primary that can acknowledge nothing proves no freshness either.
  *
- * <p>Once a second, a space and the ID of a {@link ServedPosition.Abort} follow the start time.
- *
  * @param prefix unique to the session, because the start time is on this process's clock
  * @param senderPid the server process that streams to this session
  */
@@ -39,6 +37,20 @@ record FenceWriter(
     String prefix,
     ServerState primary,
     int senderPid) {
+  /**
+   * A fence's message. {@code abortedXid} is 0, or once a second a {@link ServedPosition.Abort}.
+   */
+  record Content(long startNanos, long abortedXid) {
+    static Content parse(String text) {
+      String[] fields = text.split(" ", 2);
+      return new Content(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    }
+
+    String format() {
+      return startNanos + " " + abortedXid;
+    }
+  }
+
   /** Limits the fences that version requests cause. */
   private static final Duration MIN_INTERVAL = Duration.ofMillis(5);
 
@@ -93,14 +105,19 @@ record FenceWriter(
       long intervalMicros =
           TimeUnit.MICROSECONDS.convert(
               standbys.hasStandbys() ? PrimaryWatcher.limitPollInterval(interval) : interval);
-      String content = Long.toString(startNanos);
+      long abortedXid = 0;
       if (startNanos >= nextAbortNanos) {
         nextAbortNanos = startNanos + ABORT_INTERVAL.toNanos();
-        content += " " + connection.queryTexts(ABORT_STATEMENTS).getFirst();
+        abortedXid = Long.parseLong(connection.queryTexts(ABORT_STATEMENTS).getFirst());
       }
       long sentMicros = clock.readLocalMicros();
       List<Long> results =
-          connection.queryRows(query, this::recordResult, prefix, content, senderPid);
+          connection.queryRows(
+              query,
+              this::recordResult,
+              prefix,
+              new Content(startNanos, abortedXid).format(),
+              senderPid);
       if (results.isEmpty() || startNanos >= nextSettingsCheckNanos) {
         nextSettingsCheckNanos = startNanos + SETTINGS_CHECK_INTERVAL.toNanos();
         requireCommitSettings();

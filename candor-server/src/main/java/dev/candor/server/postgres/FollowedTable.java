@@ -430,7 +430,7 @@ final class FollowedTable {
     }
   }
 
-  private void withholdTable(SourceException.CopyRequired cause, TransactionBuffer transaction) {
+  void withholdTable(SourceException.CopyRequired cause, TransactionBuffer transaction) {
     cancelCopy();
     cancelSweep();
     CompletableFuture<Void> deferredRows = cancelDeferral(cause);

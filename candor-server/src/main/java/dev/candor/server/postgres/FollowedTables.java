@@ -1,14 +1,17 @@
 package dev.candor.server.postgres;
 
+import dev.candor.core.lease.Stamps;
 import dev.candor.server.postgres.catalog.CatalogProbe;
 import dev.candor.server.postgres.catalog.CatalogWatch;
 import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.DdlTrigger;
+import dev.candor.server.postgres.catalog.ParentWatch;
 import dev.candor.server.postgres.catalog.PartitionAncestry;
 import dev.candor.server.postgres.catalog.Publication;
 import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.rows.ChangeMapper;
+import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.WalMessage;
 import dev.candor.server.postgres.sql.XidSnapshot;
 import dev.candor.server.postgres.wal.WalReader;
@@ -20,6 +23,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowedTables {
   private static final int MAX_RUNNING_COPY_COUNT = 4;
+
+  /** The server sends a transaction's invalidations shortly after it becomes visible. */
+  private static final long INVALIDATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Reads ahead in the stream. */
+  interface DdlLookahead {
+    /**
+     * Returns false if no unread transaction that has committed by now has a {@link DdlMessage}.
+     */
+    boolean mayHaveMessage() throws SQLException;
+  }
 
   /**
    * The tables as of their last change of state.
@@ -46,6 +62,9 @@ final class FollowedTables {
 
   private final Publication publication;
   private final CatalogWatch watch;
+  private final ParentWatch parents;
+  private final DdlLookahead lookahead;
+  private final LongSupplier clock;
   private final CollectionPublisher collections;
   private final DeferredRowWriter rowWriter;
   private final List<FollowedTable> tables;
@@ -55,6 +74,8 @@ final class FollowedTables {
   private boolean isWatchCurrent;
   private boolean areCollectionsCurrent;
   private boolean hasTrigger;
+  private long pollNanos = Stamps.NONE;
+  private long ddlMessageNanos = Stamps.NONE;
 
   /** The snapshot of the last {@link CatalogProbe}. */
   private @Nullable XidSnapshot probedXids;
@@ -63,7 +84,11 @@ final class FollowedTables {
       SourceContext context,
       Publication publication,
       MisplacedRows misplacedRows,
-      CollectionPublisher collections) {
+      CollectionPublisher collections,
+      DdlLookahead lookahead) {
+    this.lookahead = lookahead;
+    clock = context.clock();
+    parents = new ParentWatch(publication.connection());
     this.collections = collections;
     this.publication = publication;
     watch = new CatalogWatch(publication);
@@ -98,6 +123,8 @@ final class FollowedTables {
 
   /** Applies all DDL that has returned, and returns the transactions that were visible before. */
   XidSnapshot pollCatalog(TransactionBuffer transaction) throws SQLException {
+    long previousPollNanos = pollNanos;
+    pollNanos = clock.getAsLong();
     if (isWatchCurrent) {
       CatalogWatch.Poll poll = watch.pollChanges();
       if (!poll.isChanged()) {
@@ -113,6 +140,7 @@ final class FollowedTables {
     for (FollowedTable table : getIndex().served) {
       table.checkTrigger(trigger, transaction);
     }
+    checkParents(previousPollNanos, transaction);
     return snapshot;
   }
 
@@ -202,6 +230,7 @@ final class FollowedTables {
 
   /** {@code content} is that of a message with the prefix {@link DdlMessage#PREFIX}. */
   void applyDdlMessage(String content, TransactionBuffer transaction) throws SQLException {
+    ddlMessageNanos = clock.getAsLong();
     applyOwnDdl(transaction);
     DdlMessage message = DdlMessage.parse(content);
     if (message != null) {
@@ -259,6 +288,29 @@ final class FollowedTables {
     }
     for (FollowedTable table : tables) {
       table.checkAncestry(relation, ancestry, ownersByOid, transaction);
+    }
+  }
+
+  /**
+   * Withholds the tables that DDL without a message may have given a partition for a while. The
+   * transactions of that time would otherwise be served without its rows.
+   */
+  private void checkParents(long previousPollNanos, TransactionBuffer transaction)
+      throws SQLException {
+    List<FollowedTable> served = getIndex().served;
+    Set<Long> tableOids = parents.pollInvalidations(listSchemas(served));
+    if (tableOids.isEmpty()
+        || previousPollNanos - ddlMessageNanos < INVALIDATION_DELAY_NANOS
+        || lookahead.mayHaveMessage()) {
+      return;
+    }
+    for (FollowedTable table : served) {
+      if (tableOids.contains(table.getMapper().getTable().getOid())) {
+        table.withholdTable(
+            new SourceException.CopyRequired(
+                "a partition may have been attached and removed without a message of the event trigger"),
+            transaction);
+      }
     }
   }
 

@@ -88,7 +88,8 @@ final class WalFollower implements AutoCloseable {
             context,
             publication,
             misplacedRows,
-            new CollectionPublisher(context, writer, fences.primary().systemId()));
+            new CollectionPublisher(context, writer, fences.primary().systemId()),
+            this::mayHaveDdlMessage);
     preparedRows = new PreparedRows(context, tables::findDirectMapper);
   }
 
@@ -164,6 +165,19 @@ final class WalFollower implements AutoCloseable {
     }
   }
 
+  /** A fence that starts now follows every transaction that has committed. */
+  private boolean mayHaveDdlMessage() throws SQLException {
+    long nowNanos = context.clock().getAsLong();
+    var _ = context.authority().requestVersion();
+    WalMessage.Logical first =
+        reader.findUnreadMessage(
+            logical ->
+                logical.prefix().equals(DdlMessage.PREFIX)
+                    || (logical.prefix().equals(fences.prefix())
+                        && FenceWriter.Content.parse(logical.content()).startNanos() > nowNanos));
+    return first == null || first.prefix().equals(DdlMessage.PREFIX);
+  }
+
   private void addDependencies(String versions, TransactionBuffer transaction)
       throws InterruptedException {
     hasUnknownDependency |=
@@ -214,12 +228,11 @@ final class WalFollower implements AutoCloseable {
         case WalMessage.Logical logical when logical.prefix().equals(misplacedRows.getPrefix()) ->
             misplacedRows.applyMessage(logical.content(), tables::skipMarker, transaction);
         case WalMessage.Logical logical when logical.prefix().equals(fences.prefix()) -> {
-          String[] fields = logical.content().split(" ", 2);
+          FenceWriter.Content content = FenceWriter.Content.parse(logical.content());
           pendingFences.addFence(
-              new PendingFences.Fence(
-                  Long.parseLong(fields[0]), commitLsn, transaction.getInstant()));
-          if (fields.length > 1) {
-            streamedAbort = new ServedPosition.Abort(Long.parseLong(fields[1]), commitLsn);
+              new PendingFences.Fence(content.startNanos(), commitLsn, transaction.getInstant()));
+          if (content.abortedXid() != 0) {
+            streamedAbort = new ServedPosition.Abort(content.abortedXid(), commitLsn);
           }
           completed = pendingFences.takeCompleted();
           transaction.setInstant(pendingFences.getProvenInstant());

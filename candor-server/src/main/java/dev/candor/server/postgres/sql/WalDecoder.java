@@ -47,6 +47,14 @@ public final class WalDecoder {
     return Integer.toUnsignedLong(input.getInt(input.position() + 1));
   }
 
+  public static boolean isLogical(ByteBuffer input) {
+    return input.get(0) == 'M';
+  }
+
+  public static boolean isStreamStart(ByteBuffer input) {
+    return input.get(0) == 'S';
+  }
+
   public static boolean isStreamStop(ByteBuffer input) {
     return input.get(0) == 'E';
   }

@@ -12,12 +12,14 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -31,6 +33,8 @@ import org.postgresql.replication.PGReplicationStream;
  */
 public final class WalReader implements AutoCloseable {
   private static final long STATUS_INTERVAL_BYTES = 8 << 20;
+
+  private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
   /**
    * SQLSTATE prefixes of errors that a resumed stream would meet again, as for a row whose text
@@ -91,6 +95,9 @@ public final class WalReader implements AutoCloseable {
   /** What remains of the current transaction after {@link #detachRows}. */
   private final Queue<WalMessage> remainingMessages = new ArrayDeque<>();
 
+  /** What {@link #findUnreadMessage} has received, and {@link #readMessage} has not. */
+  private final Queue<ByteBuffer> unreadBuffers = new ArrayDeque<>();
+
   /** The streamed transaction whose messages are being returned. */
   private @Nullable Integer committedXid;
 
@@ -120,6 +127,37 @@ public final class WalReader implements AutoCloseable {
     } catch (IOException e) {
       throw describeSpoolFailure(e);
     }
+  }
+
+  /**
+   * Reads ahead to the first logical message that satisfies {@code predicate}, without consuming
+   * anything. Returns null if a streamed transaction may have one, or it is too far ahead.
+   */
+  public WalMessage.@Nullable Logical findUnreadMessage(Predicate<WalMessage.Logical> predicate)
+      throws SQLException {
+    if (committedXid != null || !spoolsByXid.isEmpty()) {
+      return null;
+    }
+    Iterator<ByteBuffer> received = List.copyOf(unreadBuffers).iterator();
+    for (long byteCount = 0; byteCount < MAX_READ_AHEAD_BYTES; ) {
+      ByteBuffer buffer;
+      if (received.hasNext()) {
+        buffer = received.next();
+      } else {
+        buffer = receiveBuffer();
+        unreadBuffers.add(buffer);
+      }
+      byteCount += buffer.remaining();
+      if (WalDecoder.isStreamStart(buffer)) {
+        break;
+      } else if (WalDecoder.isLogical(buffer)
+          && WalDecoder.decodeMessage(buffer.duplicate(), encoding)
+              instanceof WalMessage.Logical logical
+          && predicate.test(logical)) {
+        return logical;
+      }
+    }
+    return null;
   }
 
   /** Returns the description under which the last returned change of {@code oid} was written. */
@@ -268,6 +306,10 @@ public final class WalReader implements AutoCloseable {
   }
 
   private ByteBuffer readBuffer() throws SQLException {
+    return unreadBuffers.isEmpty() ? receiveBuffer() : unreadBuffers.remove();
+  }
+
+  private ByteBuffer receiveBuffer() throws SQLException {
     ByteBuffer buffer;
     try {
       buffer = stream.read();
