@@ -11,7 +11,7 @@
 | How are edges found? | Through the mesh: members announce no client URL, and the auditor would trust the nodes that it audits | **A file of URLs,** read in each round |
 | How many shards are there? | A flag that can be wrong; the admin port, which needs a second token | **The count that explains the shards of a few probe writes** |
 | Reads | The Java client: its retries and its `Candor-After` repair the very answers that are to be judged | One plain request each |
-| A restart | The same keys: a write of the old process may land 15 s later, and would be an unexplained body. New keys for each run leak | Four sets of keys, in turn |
+| A restart | The same keys: a write of the old process may land 15 s later, and would be an unexplained body. New keys for each run leak | Four sets of keys, in turn. Later [one set, with the recent writes saved](bugs/restarted-auditor-missed-a-stale-edge.md) |
 
 The access log's `proven_age_ms` could have carried the proving stamp through the three read paths and the pages. Instead it uses the lease age at the request's arrival, which the read rule makes a valid bound.
 It is up to one frame and 2 ms too high for a hit, and too high by the read's duration for a miss. With the log off, it costs nothing.

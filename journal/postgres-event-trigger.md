@@ -140,3 +140,5 @@ The wrong states are only those between the two statements, so a fix need not no
 | Copy whenever `CatalogWatch` reports an invalidation that no message explains | ANALYZE and any change of a schema cause one too, an explained one hides another, and the message arrives after the other changes have been served |
 | Refuse the partitioned tables from each invalidation to the next fence | Each autovacuum of a partition would refuse reads |
 | After an invalidation, store all transactions in one write, up to a fence that lies between two equal polls | Left to try. It delays changes by about two fences, and needs a bound for continual DDL, and for the replay after a reconnect, which has no polls |
+
+A narrower form of the first option [was built later](bugs/transient-partition-without-a-message.md).

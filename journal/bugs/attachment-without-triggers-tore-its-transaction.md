@@ -17,3 +17,5 @@ DDL in a savepoint, or in an earlier transaction without mapped rows, is still n
 **Tests.** `PostgresUnreportedChangesIT.transactionNeverAppearsWithoutDdlThatBypassedTheEventTriggers`, and for the remainder `loadedPartitionThatIsAttachedAndDropped...`.
 
 **Cost.** None.
+
+**Later.** [Reading ahead](transient-partition-without-a-message.md) narrowed the remainder.

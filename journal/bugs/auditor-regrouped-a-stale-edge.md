@@ -18,3 +18,5 @@
 
 A model that wrote none of the fix showed that gap with two edges in one group (`AuditorIT.restartedAuditorCatchesAnEdgeThatWasAlreadyStale`, expected to fail). Saving the groups would therefore not close it: each run also has new keys, because a write of the previous run may still take effect.
 A fix must save the groups, and probe the previous run's keys with a check that tolerates those writes. It was not built.
+
+**Later.** A restarted auditor now [continues the previous run](restarted-auditor-missed-a-stale-edge.md).

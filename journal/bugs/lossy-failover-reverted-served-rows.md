@@ -38,3 +38,5 @@ The `ServedPosition` now records that a server without a proof had that timeline
 Both show a history that leaves the timeline after that LSN, no slot and a differing row. The first must need no operator. The test is `restoreAndPromotionWhileNoOriginIsConnectedAreRefused`.
 
 While the shard was `rolled_back`, it stayed refused through a kill and a handover of its leader. An acceptance outlasted a kill of the leader directly after it, and the return of the former primary needed none.
+
+**Later.** Aborted transactions [tell those two executions apart](promotion-hid-a-restore.md).

@@ -14,3 +14,5 @@ Refusing its absent keys would break the promise that each shard serves without 
 **Tests.** `PostgresMisplacedRowsIT.emptyTableOfSeveralShardsFailsTheCheckWithoutAPlacementRule`, and for the remainder `misplacedRowOfAStoppedOriginIsNotReportedAsAbsent`.
 
 **Cost.** A script that runs the check on such a table needs a rule.
+
+**Later.** [Another origin now scans the database](misplaced-row-absent-during-an-outage.md) while it answers.

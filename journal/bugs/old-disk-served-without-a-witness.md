@@ -34,3 +34,17 @@ A model that wrote none of the change upgraded a replicated shard, a single copy
 Each start served without an operator, and no read was wrong. An old file-level copy waited for a seed whose packets were dropped, but [not for one whose connections were rejected](refusing-seed-confirmed-an-old-copy.md).
 
 The tests that now link the lock file are stricter than with `cp`, which would pass through the new wait.
+
+## Old copies of all three replicas
+
+The reproduction with three replicas still serves the old state. It has one shard, copies the directories as files, empties every host's memory, and restarts the only edge.
+
+In one execution, an operator stops all nodes and moves the current directories to new hosts with `cp`. In the other, the copies are older, and the shard acknowledged a write in between. Both have new birth times, empty memories, and seeds that answer without a position.
+The second execution can begin with the very files of the first, so no node can tell them apart.
+
+| Option | Why not |
+| --- | --- |
+| Copied files need `accept-loss` unless a witness knows a position | It refuses the first execution too. A released directory that is copied or unpacked must open with no extra step, and a snapshot of a block device would still pass |
+| Edges store the positions that they have seen | They have no data directory. In tmpfs, the record ends with the reboot that this case assumes, and it would tie an edge to its host |
+
+`onlyOriginRefusesAnOldDiskAfterAReboot` remains the test that is expected to fail.

@@ -13,3 +13,5 @@
 **Tests.** `PostgresUnreportedChangesIT.restrictedEntryOfAPartitionInThePublicationIsRemoved`, and for the remainder `restrictedEntryOfAPartitionThatIsRemovedUnobservedHidesNoChange`.
 
 **Cost.** One index lookup for each partition in a probe of the catalog.
+
+**Later.** That function [was built](restricted-entry-removed-unobserved.md).

@@ -33,3 +33,5 @@ Two cases still gave stale reads with a Healthy status. They are known issues, a
 
 - The standby was promoted before it had reported a position. Its slot then has no `restart_lsn`, like one that was never used.
 - It was built and promoted within a pause of 0.67 s, which is no gap in the polls. This was seen once, and its slot may have lacked a position too.
+
+Both were [fixed later](slot-changed-in-a-short-gap.md).

@@ -14,3 +14,5 @@ A delayed attempt could then take effect after the read that settled it; that la
 **Cost.** Each follower sends five queries a second to each other replica.
 
 **Independent test.** A model that wrote none of the fix ran restores and leader changes on three replicas, and found no regression. It did not step a real clock. The jump in the last 200 ms is now a known issue: `OriginNodeTest.ticksCountTheDowntimeOfAFailoverRightAfterAClockStep` is expected to fail, with 710 ticks in 5 s.
+
+**Later.** That jump [was fixed](missed-jump-hid-the-downtime.md).

@@ -31,3 +31,5 @@ Saving before each seal would let a stalled disk stop the mesh thread. Expected 
 
 A model that wrote none of the change stepped a leader's wall clock before a failover of 20 s. The ticks counted it with an edge in reach, and [stood still without one](ticks-stood-still-in-a-failover.md).
 Reboots of a whole cluster under load, with their jumps, showed no wrong read.
+
+**Later.** The stored ceiling now [reveals a lead that was not saved](missed-jump-hid-the-downtime.md).

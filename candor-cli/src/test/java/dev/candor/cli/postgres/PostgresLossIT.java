@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failovers and restores need an operator if, and only if, they can revert a served row. */
 class PostgresLossIT {
@@ -131,31 +132,13 @@ class PostgresLossIT {
   @ValueSource(ints = {0, 1_000})
   void restoreAndPromotionWhileNoOriginIsConnectedAreRefused(int transactionCount)
       throws Exception {
-    try (var server = new PostgresServer();
-        var cluster = startCluster(directory, server)) {
-      createBackup(server, cluster);
-      writeValue(server, cluster, "lost");
-      cluster.nodes().getControl().pauseNode(ORIGIN);
-      restoreWithoutSlot(server);
-      new TestDatabase(server, "shard0")
-          .execute(
-              "DO $$BEGIN FOR number IN 1..%d LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END$$"
-                  .formatted(transactionCount));
-      promoteInPlace(server);
-      cluster.nodes().getControl().resumeNode(ORIGIN);
+    assertRefusedAfterRestoreAndPromotion(transactionCount, "COMMIT");
+  }
 
-      await()
-          .atMost(PostgresCluster.TIMEOUT)
-          .until(
-              () ->
-                  cluster.readKey(KEY).body().equals(PostgresCluster.formatItem(1, "old"))
-                      || cluster
-                          .nodes()
-                          .getAdmin(cluster.nodes().getOrigin(0), "/status")
-                          .body()
-                          .contains("accept-loss"));
-      cluster.assertRefusedAfterLease(KEY);
-    }
+  @Test
+  @ExpectedToFail("the timeline's history and the commit log equal those of a lossless failover")
+  void restoreThatAbortsTheSameTransactionsBeforeAPromotionIsRefused() throws Exception {
+    assertRefusedAfterRestoreAndPromotion(1_000, "ROLLBACK");
   }
 
   @Test
@@ -184,6 +167,34 @@ class PostgresLossIT {
     }
   }
 
+  private void assertRefusedAfterRestoreAndPromotion(int transactionCount, String outcome)
+      throws Exception {
+    try (var server = new PostgresServer();
+        var cluster = startCluster(directory, server)) {
+      createBackup(server, cluster);
+      writeValue(server, cluster, "lost");
+      cluster.nodes().getControl().pauseNode(ORIGIN);
+      restoreWithoutSlot(
+          server,
+          "DO $$BEGIN FOR number IN 1..%d LOOP PERFORM pg_current_xact_id(); %s; END LOOP; END$$"
+              .formatted(transactionCount, outcome));
+      promoteInPlace(server);
+      cluster.nodes().getControl().resumeNode(ORIGIN);
+
+      await()
+          .atMost(PostgresCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster.readKey(KEY).body().equals(PostgresCluster.formatItem(1, "old"))
+                      || cluster
+                          .nodes()
+                          .getAdmin(cluster.nodes().getOrigin(0), "/status")
+                          .body()
+                          .contains("accept-loss"));
+      cluster.assertRefusedAfterLease(KEY);
+    }
+  }
+
   private static void createBackup(PostgresServer server, PostgresCluster cluster) {
     server.killServer();
     server.createBackup();
@@ -199,10 +210,14 @@ class PostgresLossIT {
   }
 
   /** Like a base backup, which has no slots. Its WAL passes the stored position. */
-  private static void restoreWithoutSlot(PostgresServer server) throws Exception {
+  private static void restoreWithoutSlot(PostgresServer server, String... firstStatements)
+      throws Exception {
     server.killServer();
     server.restoreBackup();
     server.startServer();
+    for (String statement : firstStatements) {
+      new TestDatabase(server, "shard0").execute(statement);
+    }
     new TestDatabase(server, "shard0")
         .execute(
             DROP_SLOT + "; SELECT pg_logical_emit_message(true, 'padding', repeat('x', 4000000))");
