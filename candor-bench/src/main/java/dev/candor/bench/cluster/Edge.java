@@ -1,4 +1,4 @@
 package dev.candor.bench.cluster;
 
-/** An edge that this worker measures. */
-public record Edge(Node node, Connectivity connectivity) {}
+/** An edge that this worker measures. All edges of a worker share {@code failedReads}. */
+public record Edge(Node node, Connectivity connectivity, FailedReads failedReads) {}

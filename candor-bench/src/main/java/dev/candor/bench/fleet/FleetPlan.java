@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -203,11 +204,27 @@ public final class FleetPlan {
     return order;
   }
 
-  public int countEdges(String region) {
-    return edges.stream()
-        .filter(process -> process.region().equals(region))
-        .mapToInt(process -> process.nodeNames().size())
-        .sum();
+  /**
+   * Returns how many edges of {@code region} must have joined before its hosts are ready. One slow
+   * host must not hold up a large region, so that may lack any one host, or a twentieth of its
+   * edges.
+   */
+  public int countRequiredEdges(String region) {
+    IntSummaryStatistics hostSizes =
+        edges.stream()
+            .filter(process -> process.region().equals(region))
+            .collect(
+                Collectors.groupingBy(
+                    NodeProcess::host,
+                    Collectors.summingInt(process -> process.nodeNames().size())))
+            .values()
+            .stream()
+            .mapToInt(Integer::intValue)
+            .summaryStatistics();
+    int edgeCount = (int) hostSizes.getSum();
+    return edgeCount
+        - Math.max(
+            edgeCount / 20, hostSizes.getCount() > SEED_HOSTS_PER_REGION ? hostSizes.getMax() : 0);
   }
 
   public List<Node> describeOrigins(Path dataDirectory) {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Measures probes at one edge: caches each key before its write, then polls it from the earliest
@@ -43,6 +44,7 @@ final class EdgePoller {
   private final Scheduler scheduler;
   private final Endpoint endpoint;
   private final Connectivity connectivity;
+  private final Consumer<Response> failureListener;
   private final long pollIntervalNanos;
 
   /** Receives one result, which is empty if the fault schedule disconnects the edge. */
@@ -53,7 +55,12 @@ final class EdgePoller {
   private record Poll(boolean isRefused, boolean isDelayed) {}
 
   EdgePoller(
-      Scheduler scheduler, Endpoint endpoint, Connectivity connectivity, long pollIntervalNanos) {
+      Scheduler scheduler,
+      Endpoint endpoint,
+      Connectivity connectivity,
+      long pollIntervalNanos,
+      Consumer<Response> failureListener) {
+    this.failureListener = failureListener;
     this.scheduler = scheduler;
     this.endpoint = endpoint;
     this.connectivity = connectivity;
@@ -81,6 +88,7 @@ final class EdgePoller {
         new Exchange(probe.key()) {
           @Override
           protected void onResponse(Response response, long nowNanos) {
+            reportIfFailed(response, getSentNanos(), nowNanos);
             boolean isOld = response.isServed() && !isFresh(probe, response);
             finish(
                 probe,
@@ -125,6 +133,12 @@ final class EdgePoller {
             }
           }
         });
+  }
+
+  private void reportIfFailed(Response response, long sentNanos, long nowNanos) {
+    if (!response.isServed() && connectivity.isConnected(sentNanos, nowNanos)) {
+      failureListener.accept(response);
+    }
   }
 
   private static boolean isFresh(Probe probe, Response response) {
@@ -208,6 +222,7 @@ final class EdgePoller {
 
     private void onPollResponse(
         Response response, long sentNanos, boolean isDelayed, long nowNanos) {
+      reportIfFailed(response, sentNanos, nowNanos);
       inFlightCount--;
       timerGeneration++;
       if (isFresh(probe, response)) {

@@ -103,7 +103,18 @@ public final class WindowMeter implements AutoCloseable {
                   Math.max(
                       MIN_POLL_CONNECTIONS_PER_EDGE, MIN_POLL_CONNECTIONS / plan.edges().size()));
       EdgePoller poller =
-          new EdgePoller(loop, endpoint, edge.connectivity(), probing.pollInterval().toNanos());
+          new EdgePoller(
+              loop,
+              endpoint,
+              edge.connectivity(),
+              probing.pollInterval().toNanos(),
+              response ->
+                  edge.failedReads()
+                      .recordFailure(
+                          edge.node().name(),
+                          response.status(),
+                          response.getText(),
+                          loop.getNanos()));
       int edgeIndex = plan.edges().indexOf(edge);
       long staggerNanos = MAX_STAGGER_NANOS * edgeIndex / plan.edges().size();
       for (Probe probe : probes) {

@@ -1,10 +1,12 @@
 package dev.candor.bench.report;
 
+import dev.candor.bench.cluster.FailedReads;
 import dev.candor.bench.cluster.HostUsage;
 import dev.candor.bench.cluster.MachineTimes;
 import dev.candor.bench.summary.Count;
 import dev.candor.bench.summary.Latency;
 import dev.candor.bench.summary.WorkerLoad;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.Formatter;
@@ -56,6 +58,7 @@ public final class TextReport {
         "CPU cores: %.3f per edge, %.3f per origin, %.2f for the load generator%n",
         resources.coresPerEdge(), resources.coresPerOrigin(), resources.generatorCores());
     appendMachines(report.machines(), text);
+    appendFailedReads(report.machines(), text);
     appendUsage(report.machines(), text);
     report.errors().stream()
         .distinct()
@@ -184,6 +187,29 @@ public final class TextReport {
           "network, a second: %s; %,d sockets%nmesh, a second: %s%n",
           usage.network(), usage.connectionCount(), machine.messagesPerSecond());
     }
+  }
+
+  /** Lists the largest groups of failed reads, each with its machine's steal and idle time. */
+  private static void appendFailedReads(List<WorkerLoad> machines, Formatter text) {
+    record Row(WorkerLoad machine, FailedReads.Group group) {}
+    machines.stream()
+        .flatMap(machine -> machine.failedReads().stream().map(group -> new Row(machine, group)))
+        .sorted(Comparator.comparingLong(row -> -row.group.count()))
+        .limit(MAX_MACHINE_COUNT)
+        .forEach(
+            row ->
+                text.format(
+                    "failed on %s (%.0f%% steal, %.0f%% idle): %,d %s, from %s for %.1f s, on %d shards and %d edges, most at %s%n",
+                    getName(row.machine),
+                    row.machine.cpuShares().steal(),
+                    row.machine.cpuShares().idle(),
+                    row.group.count(),
+                    row.group.cause(),
+                    Instant.ofEpochMilli(row.group.firstMillis()),
+                    (row.group.lastMillis() - row.group.firstMillis()) / 1e3,
+                    row.group.shards().size(),
+                    row.group.edgeCount(),
+                    row.group.worstEdge()));
   }
 
   private static String getName(WorkerLoad machine) {

@@ -5,6 +5,7 @@ import dev.candor.bench.clock.Interval;
 import dev.candor.bench.clock.RunClock;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.cluster.Edge;
+import dev.candor.bench.cluster.FailedReads;
 import dev.candor.bench.cluster.FleetStart;
 import dev.candor.bench.cluster.HostCounters;
 import dev.candor.bench.cluster.HostUsage;
@@ -123,7 +124,7 @@ final class ResourceMeter {
   }
 
   /** Adds the machine's load, with the latencies that {@code summary} holds by now. */
-  void recordWorkerLoad(Summary summary) {
+  void recordWorkerLoad(Summary summary, List<FailedReads.Group> failedReads) {
     Cluster.Fleet fleet = plan.cluster().fleet();
     FleetStart start = fleet == null ? null : fleet.start();
     if (start != null) {
@@ -147,7 +148,8 @@ final class ResourceMeter {
             start == null ? null : start.cpuShares(),
             p99Millis,
             usage,
-            computeMessageRates()));
+            computeMessageRates(),
+            failedReads));
   }
 
   private Map<String, Long> computeMessageRates() {

@@ -6,6 +6,7 @@ import dev.candor.bench.cluster.Assignment;
 import dev.candor.bench.cluster.Cluster;
 import dev.candor.bench.cluster.Connectivity;
 import dev.candor.bench.cluster.Edge;
+import dev.candor.bench.cluster.FailedReads;
 import dev.candor.bench.history.FillLogs;
 import dev.candor.bench.history.HistoryDirectory;
 import dev.candor.bench.history.Verdict;
@@ -57,6 +58,7 @@ public final class Worker {
   private final Consumer<String> progress;
   private final RunClock clock = RunClock.createSystemClock();
   private final Summary summary = new Summary();
+  private final FailedReads failedReads = new FailedReads();
   private final Acknowledgements acknowledgements = new Acknowledgements();
 
   public Worker(
@@ -185,7 +187,7 @@ public final class Worker {
                   "the exchange of histories",
                   () -> peerFiles.addAll(exchangeHistories(peers, history)));
       summary.runStage("the windows", () -> windows.recordResults(summary));
-      meter.recordWorkerLoad(summary);
+      meter.recordWorkerLoad(summary, failedReads.listGroups());
       if (hasAllWrites) {
         progress.accept("checking the history");
         summary.runStage(
@@ -245,7 +247,9 @@ public final class Worker {
     long measuredNanos = start.timeNanos() + options.timing().warmUp().toNanos();
     long endNanos = measuredNanos + scenario.getDuration().toNanos();
     List<Edge> edges =
-        assignment.edges().stream().map(node -> new Edge(node, new Connectivity())).toList();
+        assignment.edges().stream()
+            .map(node -> new Edge(node, new Connectivity(), failedReads))
+            .toList();
     Interval measured = new Interval(measuredNanos, endNanos);
     return new RunPlan(
         cluster,

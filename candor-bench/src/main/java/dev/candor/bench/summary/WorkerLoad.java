@@ -1,7 +1,9 @@
 package dev.candor.bench.summary;
 
+import dev.candor.bench.cluster.FailedReads;
 import dev.candor.bench.cluster.HostUsage;
 import dev.candor.bench.cluster.MachineTimes;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param usage its threads and network during the measured interval; null if that was not reached
  * @param messagesPerSecond the most frequent mesh messages and packets of its nodes, by their
  *     labels
+ * @param failedReads the reads and polls that its connected edges did not serve
  */
 public record WorkerLoad(
     int workerIndex,
@@ -27,4 +30,5 @@ public record WorkerLoad(
     MachineTimes.@Nullable Shares startCpuShares,
     Map<Latency, Double> p99Millis,
     @Nullable HostUsage usage,
-    Map<String, Long> messagesPerSecond) {}
+    Map<String, Long> messagesPerSecond,
+    List<FailedReads.Group> failedReads) {}

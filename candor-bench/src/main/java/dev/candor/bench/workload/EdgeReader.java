@@ -206,6 +206,8 @@ final class EdgeReader {
           read.kind() == Kind.SNAPSHOT ? Latency.SNAPSHOT : singleKeyRow, latencyNanos);
     } else {
       thread.loop().reportFailure(edge.node().name(), response);
+      edge.failedReads()
+          .recordFailure(edge.node().name(), response.status(), response.getText(), nowNanos);
     }
     if (isRefused) {
       summary.incrementCount(Count.READS_REFUSED);

@@ -33,6 +33,20 @@ class FleetPlanTest {
           null);
 
   @Test
+  void regionOfSevenHostsIsReadyWithoutOneOfThem() {
+    String edgeHosts =
+        "a x edge\nb x edge\nc x edge\nd x edge\ne x edge\nf x edge\ng x edge\nh y edge\n";
+    FleetPlan large =
+        new FleetPlan(
+            FleetFiles.parseHosts("o x origin\n" + edgeHosts),
+            new FleetPlan.Size(2, 1, 1, 191, 100),
+            7400);
+
+    assertThat(large.countRequiredEdges("x-0")).isEqualTo(6 * 191);
+    assertThat(large.countRequiredEdges("y-0")).isEqualTo(182);
+  }
+
+  @Test
   void descriptionSurvivesItsFile(@TempDir Path directory) throws IOException {
     Json.MAPPER.writeValue(directory.resolve("cluster.json").toFile(), cluster);
     assertThat(Cluster.read(directory)).isEqualTo(cluster);

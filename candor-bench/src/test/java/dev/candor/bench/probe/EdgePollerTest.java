@@ -164,6 +164,6 @@ class EdgePollerTest {
             edge.submit(exchange);
           }
         };
-    return new EdgePoller(scheduler, queue, connectivity, 2 * MILLISECOND);
+    return new EdgePoller(scheduler, queue, connectivity, 2 * MILLISECOND, _ -> {});
   }
 }

@@ -212,12 +212,10 @@ final class FleetUpCommand implements Callable<Integer> {
     if (edges.isEmpty()) {
       supervisor.startAll();
     } else {
-      supervisor.startAllDeferred();
+      supervisor.startAllDeferred(readyTimeout);
       start = starter.startEdges(supervisor, edges, plan.getLocalSeeds(region));
     }
-    // One slow machine must not hold up a large region.
-    int edgeCount = plan.countEdges(region);
-    supervisor.awaitReady(edgeCount - edgeCount / 20, readyTimeout);
+    supervisor.awaitReady(plan.countRequiredEdges(region), readyTimeout);
     resources.push(ControlServer.start(dataDirectory, supervisor));
     resources.<AutoCloseable>push(() -> Files.deleteIfExists(manifestFile));
     JsonFiles.write(manifestFile, describeCluster(hosts, plan, roundTrips, start));

@@ -59,11 +59,11 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Starts every process at once, and waits for them. Each has {@code --deferred-start}. */
-  public void startAllDeferred() throws IOException {
+  public void startAllDeferred(Duration timeout) throws IOException {
     for (ProcessSpec spec : specs) {
       startProcess(spec);
     }
-    awaitReady(0, Duration.ZERO);
+    awaitReady(0, timeout);
   }
 
   /**
