@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -20,6 +21,15 @@ final class WriteQueue {
 
   /** The batches of one commit: about 10 ms of work; see journal/origin-write-path.md. */
   private static final long MAX_BATCH_BYTES = 384 << 10;
+
+  /**
+   * The batches of one commit while their backlog is younger than {@link #CATCH_UP_NANOS}. Commits
+   * are serial, so on a slow host their latency limits a storm (journal/storm-at-an-origin.md).
+   */
+  private static final long MAX_CATCH_UP_BYTES = 1536 << 10;
+
+  /** An older backlog is a bulk load, beside which large commits would only delay other writes. */
+  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long MAX_SINGLE_BYTES = 1 << 20;
 
@@ -52,6 +62,9 @@ final class WriteQueue {
   private final List<KindQueue> queues = List.of(purges, singles, sourced, batches);
   private final BooleanSupplier isStoreBacklogged;
 
+  /** When a batch last arrived at an empty {@link #batches}. */
+  private long backlogStartNanos;
+
   WriteQueue(
       CommitInstants instants,
       TickClock clock,
@@ -68,6 +81,9 @@ final class WriteQueue {
     WriteRequest request = write.getRequest();
     instants.recordQueued(request);
     KindQueue queue = selectQueue(request);
+    if (queue == batches && queue.byteCount == 0) {
+      backlogStartNanos = nowNanos;
+    }
     boolean isFull =
         queue.byteCount > 0 && queue.byteCount + write.getByteCount() > MAX_QUEUED_BYTES;
     queue.byteCount += write.getByteCount();
@@ -110,7 +126,9 @@ final class WriteQueue {
     takeWrites(singles, tick, MAX_SINGLE_BYTES, writes, nowNanos);
     takeWrites(sourced, tick, MAX_BATCH_BYTES, writes, nowNanos);
     if (!isStoreBacklogged.getAsBoolean()) {
-      takeWrites(batches, tick, MAX_BATCH_BYTES, writes, nowNanos);
+      long maxBytes =
+          nowNanos - backlogStartNanos < CATCH_UP_NANOS ? MAX_CATCH_UP_BYTES : MAX_BATCH_BYTES;
+      takeWrites(batches, tick, maxBytes, writes, nowNanos);
     }
     instants.startCommit(tick, writes);
     return writes;

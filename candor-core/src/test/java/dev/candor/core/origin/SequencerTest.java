@@ -27,7 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -470,6 +473,27 @@ class SequencerTest {
     assertThat(lastBatch).isEmpty();
     leadership.close();
     assertThat(lastBatch).containsExactly(new Refused(Cause.NOT_SERVING));
+  }
+
+  @Test
+  void commitsAreLargerOnlyDuringTheFirstSecondOfABacklog() {
+    Change change = new Change("/a", "", new byte[64 << 10]);
+    for (int backlog = 0; backlog < 2; backlog++) {
+      List<List<WriteResult>> results =
+          Stream.generate(() -> submit(Precondition.NONE, change, change)).limit(30).toList();
+      advanceMillis(10);
+      storage.isBacklogged = true;
+      advanceMillis(1_000);
+      storage.isBacklogged = false;
+      advanceMillis(100);
+
+      assertThat(
+              results.stream()
+                  .map(result -> ((Written) result.getFirst()).version().tick())
+                  .collect(Collectors.groupingBy(tick -> tick, TreeMap::new, Collectors.counting()))
+                  .values())
+          .containsExactly(12L, 3L, 3L, 3L, 3L, 3L, 3L);
+    }
   }
 
   @Test
