@@ -14,6 +14,12 @@ public final class StandbyKeyIndex {
   /** About 2 ms of work for each applied commit. */
   private static final long LOAD_WEIGHT = 1 << 20;
 
+  /**
+   * No load follows a commit of this size, which is part of a storm. The load's scan would sort the
+   * commit's keys into the write buffer's order, at five times the cost of applying them.
+   */
+  static final int STORM_COMMIT_BYTES = 64 << 10;
+
   private final LongSupplier seeds;
   private final long maxBytes;
   private @Nullable KeyIndex index;
@@ -40,7 +46,7 @@ public final class StandbyKeyIndex {
     // An exception leaves no index that is partly updated.
     index = null;
     applyMutations(mutations, current);
-    if (view != null) {
+    if (view != null && mutations.remaining() < STORM_COMMIT_BYTES) {
       current.loadRecords(view, LOAD_WEIGHT);
     }
     index = current;

@@ -29,6 +29,22 @@ class StandbyKeyIndexTest {
     }
   }
 
+  @Test
+  void stormCommitIsIndexedWithoutALoad() {
+    Mutations mutations = new Mutations();
+    WireWriter record = new WireWriter();
+    new KeyRecord(7, 1, 0).encode(record);
+    record.writeBytes(new byte[StandbyKeyIndex.STORM_COMMIT_BYTES]);
+    mutations.put(StoreKeys.forRecord("/a"), record);
+    store.apply(mutations);
+
+    standby.applyCommit(mutations.getEncoded(), store.openSnapshot());
+
+    KeyIndex index = standby.takeIndex();
+    assertThat(index.lookUp(StoreKeys.forRecord("/a")).getKeyId(0)).isEqualTo(7);
+    assertThat(index.lookUp(StoreKeys.forRecord("/b")).getKeyId(0)).isEqualTo(KeyIndex.UNKNOWN);
+  }
+
   private void applyCommits(boolean isLeader) {
     for (int commitCount = 0; commitCount < 50; commitCount++) {
       Mutations mutations = new Mutations();
