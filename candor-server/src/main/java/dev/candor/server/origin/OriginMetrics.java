@@ -14,11 +14,23 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The origin's Prometheus metrics. */
 final class OriginMetrics implements FillObserver {
+  /** The data points of one region, whose lookup by labels cost more than encoding a push. */
+  private static final class RegionCounters {
+    final Map<Result, CounterDataPoint> results = new EnumMap<>(Result.class);
+    final Map<FillReason, CounterDataPoint> reasons = new EnumMap<>(FillReason.class);
+  }
+
+  /** Confined to the mesh thread. */
+  private final Map<String, RegionCounters> countersByRegion = new HashMap<>();
+
   private final PrometheusRegistry registry;
   private final Counter fills;
   private final Counter fillReasons;
@@ -80,8 +92,9 @@ final class OriginMetrics implements FillObserver {
 
   @Override
   public void onFill(String region, String key, Version version, Result result, FillReason reason) {
-    fills.labelValues(region, formatLabel(result)).inc();
-    fillReasons.labelValues(region, formatLabel(reason)).inc();
+    RegionCounters counters = countersByRegion.computeIfAbsent(region, _ -> new RegionCounters());
+    incrementCounter(counters.results, fills, region, result);
+    incrementCounter(counters.reasons, fillReasons, region, reason);
   }
 
   @Override
@@ -106,6 +119,16 @@ final class OriginMetrics implements FillObserver {
 
   void recordLeadership() {
     leaderships.inc();
+  }
+
+  private static <E extends Enum<E>> void incrementCounter(
+      Map<E, CounterDataPoint> dataPoints, Counter counter, String region, E label) {
+    CounterDataPoint dataPoint = dataPoints.get(label);
+    if (dataPoint == null) {
+      dataPoint = counter.labelValues(region, formatLabel(label));
+      dataPoints.put(label, dataPoint);
+    }
+    dataPoint.inc();
   }
 
   private Counter createCounter(String name, String help, String... labelNames) {

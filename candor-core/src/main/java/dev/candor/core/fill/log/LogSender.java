@@ -36,6 +36,9 @@ public final class LogSender {
   /** The sending time that an idle log accumulates: a tick, so that its pushes leave together. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** A buffer that a large value has grown beyond this is not reused. */
+  private static final int RECORD_WRITER_BYTES = 4 * MAX_FRAGMENT_BYTES;
+
   private static final int PACKET_OVERHEAD_BYTES = 72;
   private static final int MAX_SMALL_PARITY_BYTES = MAX_FRAGMENT_BYTES * 3 / 4;
 
@@ -57,6 +60,10 @@ public final class LogSender {
   private final ArrayDeque<Pending> unacknowledged = new ArrayDeque<>();
   private final ArrayDeque<Pending> lost = new ArrayDeque<>();
   private final List<LogMessage.Segment> group = new ArrayList<>();
+
+  /** Empty until the first append, since most logs belong to standbys and get none. */
+  private WireWriter recordWriter = new WireWriter(0);
+
   private long groupStartNanos;
   private long flushNanos = Stamps.NONE;
 
@@ -101,7 +108,8 @@ public final class LogSender {
    */
   public int append(LogRecord record) {
     int spareBytes = MAX_FRAGMENT_BYTES - (unsent.isEmpty() ? 0 : unsent.getLast().size());
-    WireWriter encoded = new WireWriter(2 * MAX_FRAGMENT_BYTES);
+    WireWriter encoded = recordWriter;
+    encoded.clear();
     int entryCount = record.encodePrefix(spareBytes, encoded);
     boolean isOverflow = !unsent.isEmpty() && encoded.size() > spareBytes;
     if (isOverflow && encoded.size() < MAX_FRAGMENT_BYTES) {
@@ -130,6 +138,9 @@ public final class LogSender {
       payload.writeVarLong(length);
       payload.writeRawBytes(encoded.getBuffer(), offset, length);
       queuedBytes += payload.size();
+    }
+    if (encoded.getBuffer().length > RECORD_WRITER_BYTES) {
+      recordWriter = new WireWriter(RECORD_WRITER_BYTES);
     }
     return entryCount;
   }

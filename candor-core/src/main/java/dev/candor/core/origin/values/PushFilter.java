@@ -1,9 +1,6 @@
 package dev.candor.core.origin.values;
 
-import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.log.LogSender;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 
@@ -85,10 +82,10 @@ final class PushFilter {
   }
 
   /**
-   * Lists the fills of the {@code candidates} that fit {@code maxBytes} and the budget, of which
-   * occasionally written keys leave half.
+   * Lists the {@code candidates} that fit {@code maxBytes} and the budget, of which occasionally
+   * written keys leave half.
    */
-  List<Fill> selectByBudget(
+  IntArrayList selectByBudget(
       PushOffers offers,
       IntArrayList candidates,
       int bytesPerSecond,
@@ -101,10 +98,10 @@ final class PushFilter {
     refillNanos = nowNanos;
     double reservedBytes = Math.max(0, budgetBytes - (double) maxBytes);
     if (isSpent && budgetBytes < MIN_RESUMED_BYTES) {
-      return List.of();
+      return new IntArrayList();
     }
     boolean isBulk = candidates.size() > MAX_ORDINARY_COUNT;
-    List<Fill> selected = new ArrayList<>();
+    IntArrayList selected = new IntArrayList();
     for (int index = 0; index < candidates.size(); index++) {
       int offer = candidates.getInt(index);
       int byteCount = offers.estimateBytes(offer);
@@ -114,7 +111,7 @@ final class PushFilter {
       }
       if (budgetBytes - byteCount >= reservedBytes) {
         budgetBytes -= byteCount;
-        selected.add(offers.getFill(offer));
+        selected.addInt(offer);
       }
     }
     isSpent = selected.size() < candidates.size();

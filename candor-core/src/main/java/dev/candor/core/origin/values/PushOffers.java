@@ -2,7 +2,10 @@ package dev.candor.core.origin.values;
 
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.PushPolicy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ final class PushOffers {
   private final boolean[] needsInterest;
   private final boolean[] isOccasional;
   private final @Nullable Fill[] fills;
+  private final @Nullable Fill[] fillsWithoutBodies;
   private int size;
 
   PushOffers(
@@ -47,6 +51,7 @@ final class PushOffers {
       }
     }
     fills = new Fill[size];
+    fillsWithoutBodies = new Fill[size];
   }
 
   int size() {
@@ -71,7 +76,30 @@ final class PushOffers {
     return changes.estimateFillBytes(changeIndexes[offer]);
   }
 
-  Fill getFill(int offer) {
+  List<Fill> listFills(IntArrayList offers) {
+    List<Fill> listed = new ArrayList<>(offers.size());
+    for (int index = 0; index < offers.size(); index++) {
+      listed.add(getFill(offers.getInt(index)));
+    }
+    return listed;
+  }
+
+  /** Lists {@link Fill#omitBody} of each of {@link #listFills}. */
+  List<Fill> listFillsWithoutBodies(IntArrayList offers) {
+    List<Fill> listed = new ArrayList<>(offers.size());
+    for (int index = 0; index < offers.size(); index++) {
+      int offer = offers.getInt(index);
+      Fill fill = fillsWithoutBodies[offer];
+      if (fill == null) {
+        fill = getFill(offer).omitBody();
+        fillsWithoutBodies[offer] = fill;
+      }
+      listed.add(fill);
+    }
+    return listed;
+  }
+
+  private Fill getFill(int offer) {
     Fill fill = fills[offer];
     if (fill == null) {
       fill = changes.createFill(changeIndexes[offer]);

@@ -37,7 +37,12 @@ final class RegionSlot {
   /** Log IDs start at the tick shifted by this, so those of a later leader are higher. */
   private static final int LOG_ID_SHIFT = 12;
 
-  private record PushBatch(Position position, List<Fill> fills, long byteCount, long expiryNanos) {}
+  private record PushBatch(
+      Position position,
+      List<Fill> fills,
+      List<Fill> withoutBodies,
+      long byteCount,
+      long expiryNanos) {}
 
   private final LeaderContext context;
   private final String region;
@@ -51,6 +56,12 @@ final class RegionSlot {
 
   private long delayedBytes;
   private StoredGrant grant;
+
+  /**
+   * The reporter of the owner in {@link #grant}, which is never removed from {@link #reporters}.
+   */
+  private @Nullable Reporter owner;
+
   private Election election = new Election();
   private long suffixEnd = Report.NO_CURSOR;
   private long lastLogId;
@@ -75,6 +86,7 @@ final class RegionSlot {
     if (!reporters.containsKey(edge) && reporters.size() < MAX_REPORTER_COUNT) {
       lastLogId = Math.max(lastLogId + 1, context.getPosition().tick() << LOG_ID_SHIFT);
       reporters.put(edge, new Reporter(edge, report, lastLogId, context.network(), nowNanos));
+      owner = reporters.get(grant.ownership().owner());
     }
     Reporter reporter = reporters.get(edge);
     if (reporter == null) {
@@ -83,7 +95,7 @@ final class RegionSlot {
     boolean hasLatestPath = reporter.acceptPath(report, relays);
     if (reporter.acceptReport(report, nowNanos) || hasLatestPath) {
       report.interest().forEach(pushes::addInterest);
-      if (election.isContested() || getOwner() == null) {
+      if (election.isContested() || owner == null) {
         runElection(nowNanos);
       }
       boolean isCurrent = report.epoch() == context.getPosition().lineage().epoch();
@@ -112,24 +124,32 @@ final class RegionSlot {
   }
 
   void pushValues(Position position, PushOffers offers, long nowNanos) {
-    IntArrayList selected = pushes.selectByInterest(offers, nowNanos);
-    List<Fill> fills = List.of();
-    Reporter owner = getOwner();
-    if (owner != null) {
-      fills =
-          pushes.selectByBudget(
-              offers,
-              selected,
-              owner.report.receipt().pushBytesPerSecond(),
-              owner.sender.getSpareBytes(MAX_PUSH_QUEUEING_NANOS) - delayedBytes,
-              nowNanos);
-    }
-    if (!fills.isEmpty()) {
-      long byteCount = fills.stream().mapToLong(Fill::estimateBytes).sum();
+    IntArrayList candidates = pushes.selectByInterest(offers, nowNanos);
+    IntArrayList selected =
+        owner == null
+            ? new IntArrayList()
+            : pushes.selectByBudget(
+                offers,
+                candidates,
+                owner.report.receipt().pushBytesPerSecond(),
+                owner.sender.getSpareBytes(MAX_PUSH_QUEUEING_NANOS) - delayedBytes,
+                nowNanos);
+    if (!selected.isEmpty()) {
+      List<Fill> fills = offers.listFills(selected);
+      long byteCount = 0;
+      for (Fill fill : fills) {
+        byteCount += fill.estimateBytes();
+      }
       delayedBytes += byteCount;
-      delayedPushes.add(new PushBatch(position, fills, byteCount, nowNanos + Stamps.LEASE_NANOS));
+      delayedPushes.add(
+          new PushBatch(
+              position,
+              fills,
+              offers.listFillsWithoutBodies(selected),
+              byteCount,
+              nowNanos + Stamps.LEASE_NANOS));
     }
-    countSkippedPushes(selected.size() - fills.size());
+    countSkippedPushes(candidates.size() - selected.size());
   }
 
   /** Precedes every answer to the owner, which would otherwise repeat a delayed body. */
@@ -139,7 +159,8 @@ final class RegionSlot {
       batch.fills.forEach(
           fill ->
               context.recordFill(region, fill, FillObserver.Result.PUSHED, FillReason.INVALIDATED));
-      reporter.log.append(LogRecord.Kind.PUSH, batch.position, batch.fills, nowNanos);
+      reporter.log.append(
+          LogRecord.Kind.PUSH, batch.position, batch.fills, batch.withoutBodies, nowNanos);
     }
   }
 
@@ -167,7 +188,6 @@ final class RegionSlot {
     while (!delayedPushes.isEmpty() && nowNanos >= delayedPushes.getFirst().expiryNanos) {
       countSkippedPushes(takePushBatch().fills.size());
     }
-    Reporter owner = getOwner();
     if (!isPaused) {
       if (owner != null && owner.isResponsive(nowNanos)) {
         appendPushes(owner, nowNanos);
@@ -197,7 +217,6 @@ final class RegionSlot {
   }
 
   boolean isDelivered() {
-    Reporter owner = getOwner();
     return !isReading() && (owner == null || owner.sender.isDelivered());
   }
 
@@ -220,14 +239,14 @@ final class RegionSlot {
 
   private void runElection(long nowNanos) {
     Reporter successor =
-        election.selectSuccessor(grant.ownership(), getOwner(), reporters.values(), nowNanos);
+        election.selectSuccessor(grant.ownership(), owner, reporters.values(), nowNanos);
     if (successor != null && !isStoring) {
       isStoring = true;
       long cursor = successor.report.candidacy().standbyCursor();
       StoredGrant next =
           grant.transferTo(
               successor.peer,
-              Election.hasValidCursor(successor, getOwner()),
+              Election.hasValidCursor(successor, owner),
               context.getPosition().tick());
       context
           .grants()
@@ -241,7 +260,7 @@ final class RegionSlot {
   }
 
   private void completeTakeover(StoredGrant next, Reporter successor, long cursor, long nowNanos) {
-    Reporter deposed = getOwner();
+    Reporter deposed = owner;
     if (deposed != null) {
       deposed.deposedEnd = deposed.sender.getState().end();
     }
@@ -250,11 +269,12 @@ final class RegionSlot {
         && deposed.log.containsCursor(cursor)
         && successor.equals(reporters.get(successor.peer))) {
       List<Fill> suffix = new ArrayList<>();
-      deposed.log.forEachAfter(cursor, (fill, _) -> suffix.add(fill));
+      deposed.log.forEachAfter(cursor, _ -> true, (fill, _) -> suffix.add(fill));
       successor.log.append(LogRecord.Kind.SUFFIX, context.getPosition(), suffix, nowNanos);
       suffixEnd = successor.sender.getState().end();
     }
     grant = next;
+    owner = reporters.get(grant.ownership().owner());
     context.observer().onLogEvents(region, FillObserver.LogEvent.GRANT, 1);
     isStoring = false;
     election = new Election();
@@ -269,7 +289,6 @@ final class RegionSlot {
     boolean isOverloaded =
         reporter.sender.getSpareBytes(MAX_QUEUEING_NANOS) < 0
             || requests.getQueueingNanos() > MAX_QUEUEING_NANOS;
-    Reporter owner = getOwner();
     long ownerRoundTripNanos =
         owner != null && owner.getOverdueNanos(nowNanos) < Report.SILENCE_NANOS
             ? Math.min(owner.report.candidacy().roundTripNanos(), Stamps.LEASE_NANOS)
@@ -312,9 +331,5 @@ final class RegionSlot {
 
   private boolean isOwner(Reporter reporter) {
     return reporter.peer.equals(grant.ownership().owner());
-  }
-
-  private @Nullable Reporter getOwner() {
-    return reporters.get(grant.ownership().owner());
   }
 }

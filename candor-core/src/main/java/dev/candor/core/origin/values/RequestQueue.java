@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.ObjLongConsumer;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,8 +197,11 @@ final class RequestQueue {
   /** Leaves out the versions that are in transit, and the bodies that the edge holds. */
   private List<Fill> createFills(ValueLog log, Map<String, Reply> replies) {
     long lowestCursor = replies.values().stream().mapToLong(Reply::cursor).min().orElseThrow();
+    IntHashSet keyHashes = new IntHashSet(4 * replies.size());
+    replies.keySet().forEach(key -> keyHashes.add(key.hashCode()));
     log.forEachAfter(
         lowestCursor,
+        keyHashes::contains,
         (logged, end) -> {
           Reply reply = replies.get(logged.key());
           if (reply != null && end > reply.cursor) {

@@ -4,11 +4,9 @@ import dev.candor.core.delta.Delta;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.FillReason;
 import dev.candor.core.fill.ShardReader;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.TreeMap;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Object2IntHashMap;
 
 /**
  * The versions whose bodies an origin has sent to each region in this epoch, at one bit per key ID
@@ -22,17 +20,28 @@ final class SentVersions {
   /** Fills to further regions keep the reason that their owner gave. */
   private static final int MAX_REGION_COUNT = 256;
 
-  /** A sealed delta, and for each region the IDs whose replaced version it was sent. */
-  private record Replacement(KeySet keyIds, Map<String, IntHashSet> sentIdsByRegion) {
-    boolean addSentId(String region, int keyId) {
-      return sentIdsByRegion.computeIfAbsent(region, _ -> new IntHashSet()).add(keyId);
+  /**
+   * A sealed delta, and the regions that were sent its replaced versions.
+   *
+   * @param sentMasks maps each {@link #getMaskKey} to the bits of up to 64 regions
+   */
+  private record Replacement(KeySet keyIds, Long2LongHashMap sentMasks) {
+    /** Returns false if the pair was recorded already. */
+    boolean addSentId(int keyId, int regionIndex) {
+      long maskKey = getMaskKey(keyId, regionIndex);
+      long mask = sentMasks.get(maskKey);
+      sentMasks.put(maskKey, mask | 1L << regionIndex);
+      return (mask & 1L << regionIndex) == 0;
     }
   }
 
-  /** For each region, the IDs whose current version it was sent. */
-  private final Map<String, BitSet> sentIdsByRegion = new HashMap<>();
+  private final Object2IntHashMap<String> regionIndexes = new Object2IntHashMap<>(-1);
+
+  /** The regions that were sent the current version of each ID. */
+  private RegionMatrix sentRegions = new RegionMatrix();
 
   private final TreeMap<Long, Replacement> replacementsByTick = new TreeMap<>();
+  private long lastReplacementTick;
   private long epoch;
   private long epochStartTick = Long.MAX_VALUE;
   private long forgottenThrough = Long.MAX_VALUE;
@@ -42,7 +51,8 @@ final class SentVersions {
       epoch = delta.lineage().epoch();
       epochStartTick = delta.fromTick();
       forgottenThrough = delta.fromTick();
-      sentIdsByRegion.clear();
+      regionIndexes.clear();
+      sentRegions = new RegionMatrix();
       replacementsByTick.clear();
     }
     while (!replacementsByTick.isEmpty()
@@ -51,13 +61,14 @@ final class SentVersions {
     }
     if (delta.keyIds().size() > 0) {
       replacementsByTick.put(delta.toTick(), replaceVersions(delta.keyIds()));
+      lastReplacementTick = delta.toTick();
     }
   }
 
   /** Records that {@code region} is sent the body of {@code stored}, and returns why. */
   FillReason recordFill(String region, ShardReader.StoredVersion stored, FillReason ownerReason) {
     if (stored.currentThrough() < forgottenThrough
-        || (sentIdsByRegion.size() == MAX_REGION_COUNT && !sentIdsByRegion.containsKey(region))) {
+        || (regionIndexes.size() == MAX_REGION_COUNT && !regionIndexes.containsKey(region))) {
       return ownerReason;
     }
     if (!addVersion(region, stored)) {
@@ -71,31 +82,39 @@ final class SentVersions {
 
   /** Returns false if the version was recorded already. */
   private boolean addVersion(String region, ShardReader.StoredVersion stored) {
-    BitSet sentIds = sentIdsByRegion.computeIfAbsent(region, _ -> new BitSet());
-    for (Replacement replacement :
-        replacementsByTick.tailMap(stored.currentThrough(), false).values()) {
-      if (replacement.keyIds.contains(stored.keyId())) {
-        return replacement.addSentId(region, stored.keyId());
+    int regionIndex = regionIndexes.getValue(region);
+    if (regionIndex < 0) {
+      regionIndex = regionIndexes.size();
+      regionIndexes.put(region, regionIndex);
+    }
+    if (stored.currentThrough() < lastReplacementTick) {
+      for (Replacement replacement :
+          replacementsByTick.tailMap(stored.currentThrough(), false).values()) {
+        if (replacement.keyIds.contains(stored.keyId())) {
+          return replacement.addSentId(stored.keyId(), regionIndex);
+        }
       }
     }
-    boolean isNew = !sentIds.get(stored.keyId());
-    sentIds.set(stored.keyId());
-    return isNew;
+    return sentRegions.addRegion(stored.keyId(), regionIndex);
   }
 
   private Replacement replaceVersions(KeySet keyIds) {
-    Replacement replacement = new Replacement(keyIds, new HashMap<>());
+    Replacement replacement = new Replacement(keyIds, new Long2LongHashMap(0));
     keyIds.forEachBatch(
-        (changedIds, idCount) ->
-            sentIdsByRegion.forEach(
-                (region, sentIds) -> {
-                  for (int index = 0; index < idCount; index++) {
-                    if (sentIds.get(changedIds[index])) {
-                      sentIds.clear(changedIds[index]);
-                      replacement.addSentId(region, changedIds[index]);
-                    }
-                  }
-                }));
+        (changedIds, idCount) -> {
+          for (int firstRegion = 0; firstRegion < regionIndexes.size(); firstRegion += Long.SIZE) {
+            for (int index = 0; index < idCount; index++) {
+              long mask = sentRegions.takeMask(changedIds[index], firstRegion);
+              if (mask != 0) {
+                replacement.sentMasks.put(getMaskKey(changedIds[index], firstRegion), mask);
+              }
+            }
+          }
+        });
     return replacement;
+  }
+
+  private static long getMaskKey(int keyId, int regionIndex) {
+    return (long) (regionIndex / Long.SIZE) << Integer.SIZE | keyId;
   }
 }
