@@ -7,12 +7,15 @@ import dev.candor.cli.cluster.ClusterManifest.Node;
 import dev.candor.server.admin.ResourceStack;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.StandardSocketOptions;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +90,33 @@ class SmallHeapIT {
           .during(Duration.ofSeconds(2))
           .until(() -> cluster.get(edge, target.toString()).body().contains("overloaded"));
       awaitServing(cluster, edge);
+    }
+  }
+
+  @Test
+  void edgesOfOneProcessShareItsConnectionLimit(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                directory,
+                "--regions=1",
+                "--edges-per-region=2",
+                "--edges-per-process=2",
+                "--shards=1",
+                "--edge-heap=128MiB");
+        ResourceStack sockets = new ResourceStack()) {
+      List<String> statuses = new ArrayList<>();
+      for (int index = 0; index < 400; index++) {
+        URI url = cluster.getEdges().get(index % 2).url();
+        Socket socket = sockets.push(new Socket(url.getHost(), url.getPort()));
+        socket.setSoTimeout(30_000);
+        String request = "GET /_candor/watch?checks_age&key=/any" + HEAD_END;
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        statuses.add(new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII));
+      }
+
+      // Each connection may hold 256 KiB of 96 MiB.
+      assertThat(statuses.subList(0, 380)).containsOnly("HTTP/1.1 200");
+      assertThat(statuses.getLast()).isEqualTo("HTTP/1.1 503");
     }
   }
 

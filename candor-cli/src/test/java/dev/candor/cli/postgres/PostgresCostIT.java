@@ -3,6 +3,7 @@ package dev.candor.cli.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
@@ -201,6 +202,23 @@ class PostgresCostIT {
     }
     assertThat(cluster.countCopies()).isEqualTo(copyCount);
     assertThat(cluster.nodes().readLog("origin-0")).containsPattern("postgres-rows.*invalid_key");
+  }
+
+  @Test
+  void batchWhoseCommitWouldDelayTheFencesIsRefused() throws Exception {
+    String lines =
+        IntStream.range(0, 160_000)
+            .mapToObj("{\"key\":\"/%x\",\"value\":\"\"}\n"::formatted)
+            .collect(Collectors.joining());
+
+    HttpResponse<String> response =
+        cluster
+            .nodes()
+            .send("POST", cluster.nodes().getOrigin(0).url().resolve("/_candor/batch"), lines);
+
+    assertThat(response.statusCode()).isEqualTo(413);
+    assertThat(response.body()).contains("shard 0 follows PostgreSQL", "about 157286 such lines");
+    assertThat(cluster.readKey("/0").statusCode()).isEqualTo(404);
   }
 
   /** An open writer holds the copy back until the new session has published its definitions. */

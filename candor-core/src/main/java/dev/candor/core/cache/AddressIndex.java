@@ -8,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -104,9 +105,7 @@ final class AddressIndex {
         break;
       }
       if (getHash(entry) == hash) {
-        // An address that the tail has just passed is restored to one above the head.
-        long tail = log.getTail();
-        long address = tail + ((entry * 8 - tail) & (MAX_SPAN_BYTES - 1));
+        long address = getAddress(entry);
         if (address < log.getHead() && isMatch.test(address)) {
           return address;
         }
@@ -137,6 +136,23 @@ final class AddressIndex {
     }
     prefetchedSum = sum;
     return found;
+  }
+
+  /** Visits every address. Only the writer may call it, and {@code action} must change nothing. */
+  void forEachAddress(LongConsumer action) {
+    for (Bucket bucket : buckets) {
+      for (int position = 0; position < ENTRY_COUNT; position++) {
+        long entry = bucket.getEntry(position);
+        if (entry != EMPTY && getAddress(entry) < log.getHead()) {
+          action.accept(getAddress(entry));
+        }
+      }
+    }
+  }
+
+  /** Returns the number of entries that {@link #forEachAddress} loads. */
+  long getCapacity() {
+    return (long) buckets.size() * ENTRY_COUNT;
   }
 
   /** Returns false if too many entries have nearly the same {@code hash}. */
@@ -209,6 +225,12 @@ final class AddressIndex {
       changed[index] = sibling;
     }
     directory = changed;
+  }
+
+  /** An address that the tail has just passed is restored to one above the head. */
+  private long getAddress(long entry) {
+    long tail = log.getTail();
+    return tail + ((entry * 8 - tail) & (MAX_SPAN_BYTES - 1));
   }
 
   private Bucket getBucket(int hash) {

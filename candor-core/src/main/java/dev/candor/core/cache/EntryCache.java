@@ -1,5 +1,6 @@
 package dev.candor.core.cache;
 
+import dev.candor.core.node.Role;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,12 @@ public interface EntryCache {
 
   /** Returns the heap that holds this cache. */
   default HeapSize getHeapSize() {
-    return HeapSize.DEFAULT;
+    return getHeapPool().getHeapSize();
+  }
+
+  /** Returns the pool of this cache's edge. */
+  default HeapPool getHeapPool() {
+    return new HeapPool(HeapSize.DEFAULT, Role.EDGE);
   }
 
   /** Returns the limit on the records and indexes of all slot logs. */

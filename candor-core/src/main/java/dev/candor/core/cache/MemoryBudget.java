@@ -42,6 +42,11 @@ public final class MemoryBudget {
                 + Math.max(0, pool.maxBytes - pool.getUsedBytes()));
   }
 
+  public boolean isFull() {
+    long byteCount = getUsedBytes();
+    return byteCount >= Math.min(reservedBytes, maxBytes) && byteCount >= getLimitBytes();
+  }
+
   /** Counts {@code byteCount} bytes and returns true, unless that exceeds a limit. */
   public boolean tryReserve(long byteCount) {
     if (byteCount > 0 && !addBytes(byteCount)) {

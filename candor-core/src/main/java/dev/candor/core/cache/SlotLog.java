@@ -7,13 +7,16 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.candor.client.Version;
 import dev.candor.core.causal.ShardStream;
+import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.Copy;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class SlotLog {
   /** A replaced version answers snapshots of recent ticks for this long. */
   static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A scan of {@link #openById} costs about this many probes of it for each of its entries. */
+  private static final int SCAN_COST_FACTOR = 4;
 
   private static final int LARGE_RECORD_BYTES = 4 << 10;
 
@@ -209,6 +215,25 @@ public final class SlotLog {
         closeRecords(keyIds[offset + index], hashes[index], toTick);
       }
     }
+  }
+
+  /** Like the other {@code closeRecords}, through the smaller of {@code keyIds} and this log. */
+  void closeRecords(KeySet keyIds, long toTick) {
+    if (keyIds.size() <= SCAN_COST_FACTOR * openById.getCapacity()) {
+      keyIds.forEachBatch((batch, count) -> closeRecords(batch, 0, count, toTick));
+      return;
+    }
+    IntArrayList openIds = new IntArrayList();
+    openById.forEachAddress(
+        first -> {
+          for (long address = first; address != NONE; address = records.getNextOpen(address)) {
+            openIds.addInt(records.getKeyId(address));
+          }
+        });
+    int[] sortedIds = openIds.toIntArray();
+    Arrays.sort(sortedIds);
+    keyIds.forEachContained(
+        sortedIds, sortedIds.length, keyId -> closeRecords(keyId, hashId(keyId), toTick));
   }
 
   private void closeRecords(int keyId, int hash, long toTick) {

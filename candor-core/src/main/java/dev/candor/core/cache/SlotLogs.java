@@ -146,9 +146,7 @@ public final class SlotLogs {
   void closeRecords(Delta delta) {
     SlotLog log = findLog(delta.shard());
     if (log != null) {
-      delta
-          .keyIds()
-          .forEachBatch((keyIds, count) -> log.closeRecords(keyIds, 0, count, delta.toTick()));
+      log.closeRecords(delta.keyIds(), delta.toTick());
     }
   }
 

@@ -79,12 +79,16 @@ public final class KeySet {
   }
 
   public static KeySet of(BitSet keyIds) {
-    int[] sortedIds = new int[keyIds.cardinality()];
+    return ofBitmap(keyIds, new int[keyIds.cardinality()]);
+  }
+
+  /** Overwrites {@code sortedIds}, which must have room for every ID. */
+  private static KeySet ofBitmap(BitSet keyIds, int[] sortedIds) {
     int index = 0;
     for (int keyId = keyIds.nextSetBit(0); keyId >= 0; keyId = keyIds.nextSetBit(keyId + 1)) {
       sortedIds[index++] = keyId;
     }
-    return ofSorted(sortedIds, sortedIds.length);
+    return ofSorted(sortedIds, index);
   }
 
   public static KeySet union(List<KeySet> sets) {
@@ -98,8 +102,8 @@ public final class KeySet {
     return ofUnsorted(keyIds.array());
   }
 
-  /** Overwrites {@code keyIds}. */
-  private static KeySet ofUnsorted(int[] keyIds) {
+  /** Like {@link #of(int...)}, but overwrites {@code keyIds}. */
+  public static KeySet ofUnsorted(int[] keyIds) {
     int highestId = 0;
     for (int keyId : keyIds) {
       if (keyId < 0 || keyId == Integer.MAX_VALUE) {
@@ -113,7 +117,7 @@ public final class KeySet {
       for (int keyId : keyIds) {
         bitmap.set(keyId);
       }
-      return of(bitmap);
+      return ofBitmap(bitmap, keyIds);
     }
     Arrays.sort(keyIds);
     int distinctCount = 0;

@@ -21,10 +21,6 @@ public record EdgeSettings(
 
   public static final EdgeSettings DEFAULT = new EdgeSettings(BroadcastSettings.DEFAULT);
 
-  public EdgeSettings(BroadcastSettings broadcast, long maxSnapshotBytes) {
-    this(broadcast, () -> new MemoryBudget(maxSnapshotBytes));
-  }
-
   public EdgeSettings(BroadcastSettings broadcast) {
     this(broadcast, () -> new MemoryBudget(LARGEST_SNAPSHOT_BYTES));
   }

@@ -1,5 +1,6 @@
 package dev.candor.core.origin;
 
+import dev.candor.core.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
@@ -67,9 +68,15 @@ final class ChangeIndex {
   void append(long tick, int[] keyIds, Mutations mutations) {
     if (keyIds.length > 0) {
       epochChanges.recordChanges(tick, keyIds);
-      ByteBuffer encoded = ByteBuffer.allocate(keyIds.length * Integer.BYTES);
-      encoded.asIntBuffer().put(keyIds);
-      mutations.put(StoreKeys.forChangeLog(tick), encoded.array());
+      byte[] key = StoreKeys.forChangeLog(tick);
+      WireWriter writer = mutations.beginPut(key, 0, key.length, keyIds.length * Integer.BYTES);
+      // A whole shard's IDs are not copied at once.
+      ByteBuffer part = ByteBuffer.allocate(Math.min(keyIds.length, PAGE_ID_COUNT) * Integer.BYTES);
+      for (int start = 0; start < keyIds.length; start += PAGE_ID_COUNT) {
+        int count = Math.min(PAGE_ID_COUNT, keyIds.length - start);
+        part.asIntBuffer().put(keyIds, start, count);
+        writer.writeRawBytes(part.array(), 0, count * Integer.BYTES);
+      }
     }
   }
 

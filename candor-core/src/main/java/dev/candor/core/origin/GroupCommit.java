@@ -79,7 +79,7 @@ final class GroupCommit {
     if (changedIds.length > 0) {
       mutations.markKeyChanges();
     }
-    keyIds = KeySet.of(changedIds);
+    keyIds = KeySet.ofUnsorted(changedIds);
     changes = records.getChanges();
     collectionCatalog = records.getCollectionCatalog();
     metadata.ceilingTick = Math.max(metadata.ceilingTick, tick + RESERVED_TICKS);

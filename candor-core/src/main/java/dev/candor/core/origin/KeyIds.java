@@ -3,6 +3,7 @@ package dev.candor.core.origin;
 import dev.candor.client.Version;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -136,13 +137,17 @@ final class KeyIds {
       writer.writeInt(freedIds.getInt(index));
       mutations.put(StoreKeys.forFreeId(metadata.freeIdCount++), writer);
     }
-    return changedIds.toIntArray();
+    if (invalidatedEndId == 0) {
+      return changedIds.toIntArray();
+    }
+    int[] keyIds = new int[invalidatedEndId + changedIds.size()];
+    Arrays.setAll(
+        keyIds,
+        index -> index < invalidatedEndId ? index : changedIds.getInt(index - invalidatedEndId));
+    return keyIds;
   }
 
   private void invalidateBelow(int endId) {
-    changedIds.ensureCapacity(changedIds.size() + Math.max(0, endId - invalidatedEndId));
-    while (invalidatedEndId < endId) {
-      changedIds.addInt(invalidatedEndId++);
-    }
+    invalidatedEndId = Math.max(invalidatedEndId, endId);
   }
 }

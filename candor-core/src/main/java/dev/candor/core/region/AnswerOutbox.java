@@ -1,8 +1,10 @@
 package dev.candor.core.region;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.RegionMessage;
 import dev.candor.core.lease.Stamps;
@@ -27,11 +29,12 @@ final class AnswerOutbox {
   private final Network network;
   private final Map<Subject, Queued> queue = new LinkedHashMap<>();
   private final HeapSize heap;
-  private long queuedBytes;
+  private final MemoryBudget queuedBytes;
 
-  AnswerOutbox(Network network, HeapSize heap) {
+  AnswerOutbox(Network network, HeapPool memory) {
     this.network = network;
-    this.heap = heap;
+    heap = memory.getHeapSize();
+    queuedBytes = memory.createBudget(HeapShare.QUEUED_ANSWERS, MAX_QUEUED_BYTES);
   }
 
   /** Past the byte limit, the query is refused. */
@@ -40,14 +43,13 @@ final class AnswerOutbox {
     if (answer.lane() == Lane.DATAGRAM
         || (queue.isEmpty() && network.isWritable(address, Lane.FILL))) {
       network.send(address, answer);
-    } else if (queuedBytes
-        >= Math.min(MAX_QUEUED_BYTES, heap.getShareBytes(HeapShare.QUEUED_ANSWERS))) {
+    } else if (queuedBytes.isFull()) {
       network.send(address, new RegionMessage.Refusal(answer.shard(), fill.key()));
     } else if (queue.putIfAbsent(
             new Subject(address, fill.key(), fill.getVersion()),
             new Queued(answer, nowNanos + Stamps.LEASE_NANOS))
         == null) {
-      queuedBytes += heap.getPaddedBytes(fill.estimateBytes());
+      queuedBytes.reserveUnconditionally(heap.getPaddedBytes(fill.estimateBytes()));
     }
   }
 
@@ -67,7 +69,7 @@ final class AnswerOutbox {
       }
       network.send(address, queued.answer);
     }
-    queuedBytes -= heap.getPaddedBytes(queued.answer.fill().estimateBytes());
+    queuedBytes.release(heap.getPaddedBytes(queued.answer.fill().estimateBytes()));
     return true;
   }
 }

@@ -88,7 +88,7 @@ public final class EdgeFills implements StateMachine {
                 environment.self, environment.members, shardCount, environment.gatewaySelector),
             peers,
             new StallMeter(),
-            new AnswerOutbox(environment.network, cache.getHeapSize()));
+            new AnswerOutbox(environment.network, cache.getHeapPool()));
     pageOwners = new PageOwners(environment, peers);
     slots = new Slot[shardCount];
     routes = new HolderRoutes(shardCount);

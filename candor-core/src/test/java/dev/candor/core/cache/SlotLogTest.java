@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader.StoredVersion;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -255,6 +258,29 @@ class SlotLogTest {
     cursor.readFills(true, 1_000, fills, edge.getNowNanos());
     assertThat(cursor.hasPassed(head)).isTrue();
     assertThat(fills).map(Fill::key).contains("/missed");
+  }
+
+  @Test
+  void deltaOfAWholeShardClosesItsRecordsWithoutAProbeForEachId() {
+    List<Integer> keyIds = List.of(3, 7, 7, 1_000_000, 1_999_999, 2_000_000);
+    for (int index = 0; index < keyIds.size(); index++) {
+      edge.pushVersion("/" + index, keyIds.get(index), 10);
+    }
+    BitSet changedIds = new BitSet();
+    changedIds.set(4, 2_000_000);
+    KeySet keySet = KeySet.of(changedIds);
+
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startNanos = threads.getCurrentThreadCpuTime();
+    for (int count = 0; count < 200; count++) {
+      edge.receiveDelta(keySet);
+    }
+
+    // The probes would take over 5 s.
+    assertThat(threads.getCurrentThreadCpuTime() - startNanos).isLessThan(1_000_000_000);
+    assertThat(IntStream.range(0, keyIds.size()))
+        .map(index -> edge.store.findNewest(0, "/" + index).isOpen())
+        .containsExactly(true, false, false, false, false, true);
   }
 
   private static void copyLog(

@@ -2,11 +2,14 @@ package dev.candor.core.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.candor.client.Version;
+import dev.candor.core.delta.KeySet;
 import dev.candor.core.fill.Fill;
 import dev.candor.core.fill.ShardReader;
 import dev.candor.core.origin.values.SealedChanges;
 import dev.candor.core.page.PurgeKeys;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +58,36 @@ class RecordWriterTest {
     int idCount = records.finish().length;
 
     assertThat(idCount).isEqualTo(StoreKeys.FIRST_KEY_ID);
+  }
+
+  @Test
+  void invalidationOfAWholeShardCopiesItsIdsTwice() {
+    var store = new MemoryStore();
+    var metadata = new ShardMetadata();
+    var keyIndex = new KeyIndex(1, 1 << 17);
+    var load = new Mutations();
+    var loader = new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, load, 20);
+    for (int index = 0; index < 20; index++) {
+      var change = new Change("/rows/" + index, "", new byte[1 << 20]);
+      loader.apply(createBatch(change), new Version(0, TICK, index));
+    }
+    loader.finish();
+    store.apply(load);
+    metadata.nextKeyId = 20_000_000;
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    var mutations = new Mutations();
+    var records = new RecordWriter(0, store.openSnapshot(), keyIndex, metadata, mutations, 1);
+    records.apply(
+        createBatch(WithheldKeys.createWithholding("/rows/*", "copy")),
+        new Version(0, TICK + 1, 0));
+    int[] changedIds = records.finish();
+    new ChangeIndex(0).append(TICK + 1, changedIds, mutations);
+
+    assertThat(KeySet.ofUnsorted(changedIds).size()).isEqualTo(metadata.nextKeyId);
+    // One copy has 80 MB, and the ticks of the epoch's changes take 34.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(240_000_000);
   }
 
   /** In {@code changes}, a digit is a put of that many bytes, and a hyphen is a delete. */

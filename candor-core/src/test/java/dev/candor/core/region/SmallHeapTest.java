@@ -3,6 +3,7 @@ package dev.candor.core.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.cache.HeapSize;
 import dev.candor.core.causal.Position;
 import dev.candor.core.delta.Lineage;
@@ -12,6 +13,7 @@ import dev.candor.core.fill.ShardReader;
 import dev.candor.core.fill.Value;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
+import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ class SmallHeapTest {
             return false;
           }
         };
-    var outbox = new AnswerOutbox(fullNetwork, HEAP);
+    var outbox = new AnswerOutbox(fullNetwork, new HeapPool(HEAP, Role.EDGE));
     for (int index = 0; index < 20; index++) {
       var fill = new Fill("/" + index, LARGE_VERSION, false);
       outbox.send(

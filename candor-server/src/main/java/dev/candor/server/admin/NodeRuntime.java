@@ -123,12 +123,14 @@ public final class NodeRuntime implements AutoCloseable {
                 context.httpLoops(),
                 config.getHttpBindAddress(),
                 security.getClientOptions().withShortReads(context.self().role() == Role.EDGE),
+                security.createClientBudgets(context.memory()),
                 new RequestObserver(new PathCheck(node.getHttpHandler()), latencies, accessLog)));
     resources.push(
         HttpServer.start(
             context.httpLoops(),
             config.getAdminBindAddress(),
             security.getAdminOptions(),
+            security.createAdminBudgets(context.memory()),
             new AdminHandler(this, context.access(), context.metrics())));
     LOGGER.info(
         "{} in region {}: clients {}, admin {}, mesh {}",

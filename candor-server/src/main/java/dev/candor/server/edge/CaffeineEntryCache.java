@@ -5,8 +5,10 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryCache;
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.core.node.Role;
 import dev.candor.server.ProcessHeap;
 import dev.candor.server.http.CompressedValues;
 import java.lang.foreign.Arena;
@@ -44,6 +46,7 @@ public final class CaffeineEntryCache implements EntryCache {
 
   private final long capacityBytes;
   private final long maxHeapBytes;
+  private final HeapPool memory;
   private final HeapSize heap;
   private final CompressedValues compressedValues;
   private long entryLimitBytes;
@@ -54,16 +57,17 @@ public final class CaffeineEntryCache implements EntryCache {
 
   /** Creates a cache whose entries may take the whole capacity. */
   public CaffeineEntryCache(long capacityBytes) {
-    this(capacityBytes, capacityBytes, ProcessHeap.getSize(1));
+    this(capacityBytes, capacityBytes, new HeapPool(ProcessHeap.getSize(1), Role.EDGE));
   }
 
-  /** Creates a cache whose entries take at most their share of {@code heap}. */
-  public CaffeineEntryCache(long capacityBytes, HeapSize heap) {
-    this(capacityBytes, heap.getShareBytes(HeapShare.CACHED_ENTRIES), heap);
+  /** Creates a cache whose entries take at most their share of the heap. */
+  public CaffeineEntryCache(long capacityBytes, HeapPool memory) {
+    this(capacityBytes, memory.getHeapSize().getShareBytes(HeapShare.CACHED_ENTRIES), memory);
   }
 
-  private CaffeineEntryCache(long capacityBytes, long maxHeapBytes, HeapSize heap) {
-    this.heap = heap;
+  private CaffeineEntryCache(long capacityBytes, long maxHeapBytes, HeapPool memory) {
+    this.memory = memory;
+    heap = memory.getHeapSize();
     this.capacityBytes = capacityBytes;
     this.maxHeapBytes = Math.min(capacityBytes, maxHeapBytes);
     entryLimitBytes = this.maxHeapBytes;
@@ -143,8 +147,8 @@ public final class CaffeineEntryCache implements EntryCache {
   }
 
   @Override
-  public HeapSize getHeapSize() {
-    return heap;
+  public HeapPool getHeapPool() {
+    return memory;
   }
 
   @Override

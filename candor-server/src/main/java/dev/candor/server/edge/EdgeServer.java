@@ -73,7 +73,7 @@ public final class EdgeServer implements ManagedNode {
     NodeConfig config = context.config();
     Topology topology = context.topology();
     transport = context.transport();
-    cache = new CaffeineEntryCache(config.edge().cacheSize().bytes(), context.heap());
+    cache = new CaffeineEntryCache(config.edge().cacheSize().bytes(), context.memory());
     node =
         new EdgeNode(
             context.self(),
@@ -83,15 +83,17 @@ public final class EdgeServer implements ManagedNode {
             new SplittableRandom(context.self().bootId()),
             new EdgeSettings(
                 config.mesh().toBroadcastSettings(),
-                Math.min(
-                    EdgeSettings.LARGEST_SNAPSHOT_BYTES,
-                    context.heap().getShareBytes(HeapShare.WAITING_SNAPSHOTS))),
+                () ->
+                    context
+                        .memory()
+                        .createBudget(
+                            HeapShare.WAITING_SNAPSHOTS, EdgeSettings.LARGEST_SNAPSHOT_BYTES)),
             context.clock().readNanos());
     transport.deriveSessions(node.getMembership());
     tickRecorder = new TickRecorder(topology.shardCount(), System::nanoTime);
     node.getCausalState().setTickListener(tickRecorder);
     edgeStream = node.detachStream();
-    transport.splitThreads(edgeStream, context.controlLoop(), context.heap());
+    transport.splitThreads(edgeStream, context.controlLoop(), context.memory());
     MeshReader reader =
         MeshReader.create(node, topology, context.clock(), transport, context.httpLoops());
     keyHandler =
@@ -115,7 +117,7 @@ public final class EdgeServer implements ManagedNode {
         new WatchHandler(
             watchSource,
             context.access(),
-            context.heap().getShareBytes(HeapShare.WATCHES),
+            context.memory().createBudget(HeapShare.WATCHES),
             contentHandler);
     handler = new ReplaceableHandler(watchHandler);
     prepareHandlers(config.routes()).run();

@@ -21,6 +21,9 @@ final class BatchBudget {
   private static final long MIN_INDEX_LIMIT_BYTES =
       (long) MIN_LINE_LIMIT * MemberTree.MIN_CHANGE_BYTES;
 
+  /** The weight of the lines that commit in about a third of a lease. */
+  private static final long MAX_DATABASE_PART_BYTES = 12 << 20;
+
   private static final double HEAP_BYTES_PER_WEIGHT = 3.25;
 
   private final MemoryBudget memory;
@@ -46,6 +49,23 @@ final class BatchBudget {
   boolean canFit(int bodyBytes, long lineCount, long indexBytes) {
     return (lineCount <= MIN_LINE_LIMIT && indexBytes <= Math.max(maxBytes, MIN_INDEX_LIMIT_BYTES))
         || computeWeight(bodyBytes, lineCount, indexBytes) <= maxBytes;
+  }
+
+  /**
+   * Throws 413 if one commit of {@code lineCount} lines could outlast a lease. The rows of the
+   * shard's database would wait behind it, and with them the fences that its stamps need.
+   */
+  static void checkPartBesideDatabase(int shard, int lineCount, long indexBytes) {
+    long weightBytes = computeWeight(0, lineCount, indexBytes);
+    if (!canFitBesideDatabase(lineCount, indexBytes)) {
+      throw createTooLarge(
+          "shard %d follows PostgreSQL, so one batch may have about %d such lines for it, and not %d; send smaller batches"
+              .formatted(shard, lineCount * MAX_DATABASE_PART_BYTES / weightBytes, lineCount));
+    }
+  }
+
+  static boolean canFitBesideDatabase(int lineCount, long indexBytes) {
+    return computeWeight(0, lineCount, indexBytes) <= MAX_DATABASE_PART_BYTES;
   }
 
   private static long computeWeight(int bodyBytes, long lineCount, long indexBytes) {

@@ -112,7 +112,8 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
       localShard.checkUnmapped(key);
     }
     collectionKeys.checkBatch(batch.getKeys());
-    reservation.setIndexBytes(batch.size(), collectionKeys.estimateIndexBytes(batch.getKeys()));
+    long indexBytes = collectionKeys.estimateIndexBytes(batch.getKeys());
+    reservation.setIndexBytes(batch.size(), indexBytes);
     String fingerprint = fields.headers().get(OriginForwarder.COMPLETION_HEADER);
     if (fields.isForwarded() && fields.idempotencyKey() != null && fingerprint != null) {
       if (!fingerprint.equals(Long.toString(context.config().computePlacementFingerprint()))) {
@@ -125,6 +126,13 @@ final class BatchHandler implements HttpHandler, AutoCloseable {
     Map<Integer, ConditionalBatch> changesByShard = batch.splitByShard(topology::getShard);
     if (!fields.isForwarded()) {
       changesByShard.forEach(this::checkForwardedSize);
+      if (context.config().postgres() != null
+          && !BatchBudget.canFitBesideDatabase(batch.size(), indexBytes)) {
+        changesByShard.forEach(
+            (shard, part) ->
+                BatchBudget.checkPartBesideDatabase(
+                    shard, part.size(), collectionKeys.estimateIndexBytes(part.getKeys())));
+      }
     }
     return writeParts(changesByShard, fields, PATH, BatchFormat::format)
         .thenCompose(

@@ -2,7 +2,7 @@ package dev.candor.server.transport;
 
 import dev.candor.core.MessageCodec;
 import dev.candor.core.broadcast.BroadcastMessage;
-import dev.candor.core.cache.HeapSize;
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.loop.LoopMessage;
@@ -80,8 +80,8 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
    * Leaves only the connections and {@code stream} on the event loop. {@code controlLoop} becomes
    * the mesh thread, which runs the state machine and all tasks. Must precede {@link #start}.
    */
-  public void splitThreads(EdgeStream stream, EventLoop controlLoop, HeapSize heap) {
-    worker = new WorkerThread(controlLoop, stream, this, mesh, clock, heap);
+  public void splitThreads(EdgeStream stream, EventLoop controlLoop, HeapPool memory) {
+    worker = new WorkerThread(controlLoop, stream, this, mesh, clock, memory);
   }
 
   /**

@@ -58,7 +58,7 @@ final class SendBuffer {
     return isWritable()
         || (queuedBytes < MAX_BYTES
             && group.queuedBytes < MAX_TOTAL_BYTES
-            && CONGESTED_BYTES.getUsedBytes() < CONGESTED_BYTES.getMaxBytes());
+            && !CONGESTED_BYTES.isFull());
   }
 
   void addFrame(Frame.Type type, byte[] payload, int length) {

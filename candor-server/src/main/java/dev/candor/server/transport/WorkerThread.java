@@ -1,7 +1,9 @@
 package dev.candor.server.transport;
 
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.cache.HeapShare;
 import dev.candor.core.cache.HeapSize;
+import dev.candor.core.cache.MemoryBudget;
 import dev.candor.core.edge.EdgeStream;
 import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.Stamps;
@@ -83,7 +85,7 @@ final class WorkerThread {
   private final HeapSize heap;
   private final MeshMetrics metrics;
   private final AtomicInteger queuedCount = new AtomicInteger();
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final MemoryBudget queuedBytes;
 
   // Confined to the worker.
   private final Map<Address, LinkView> linkViews = new HashMap<>();
@@ -100,8 +102,9 @@ final class WorkerThread {
       Network sockets,
       MeshContext mesh,
       LeaseClock clock,
-      HeapSize heap) {
-    this.heap = heap;
+      HeapPool memory) {
+    heap = memory.getHeapSize();
+    queuedBytes = memory.createBudget(HeapShare.RECEIVED_MESSAGES);
     this.stream = stream;
     this.sockets = sockets;
     this.socketThread = mesh.loop();
@@ -122,7 +125,7 @@ final class WorkerThread {
         if (EdgeStream.isStreamMessage(message)) {
           stream.onMessage(sender, message, nowNanos);
         } else if (hasCapacity(message)) {
-          queuedBytes.addAndGet(getHeapBytes(message));
+          queuedBytes.reserveUnconditionally(getHeapBytes(message));
           received.add(new Received(sender, message));
         } else {
           metrics.countError(MeshError.LIMIT_EXCEEDED);
@@ -236,8 +239,7 @@ final class WorkerThread {
       return queuedCount.get() < MAX_QUEUED_COUNT / 4;
     }
     return queuedCount.get() < MAX_QUEUED_COUNT
-        && (queuedBytes.get() < heap.getShareBytes(HeapShare.RECEIVED_MESSAGES)
-            || message.estimatePayloadBytes() == 0);
+        && (message.estimatePayloadBytes() == 0 || !queuedBytes.isFull());
   }
 
   private int getHeapBytes(Message message) {
@@ -253,7 +255,7 @@ final class WorkerThread {
             driver.deliverMessage(entry.sender, entry.message);
             byteCount += getHeapBytes(entry.message);
           }
-          queuedBytes.addAndGet(-byteCount);
+          queuedBytes.release(byteCount);
           queuedCount.addAndGet(-1 - batch.size());
           driver.requestPoll();
         });

@@ -2,6 +2,7 @@ package dev.candor.server.transport;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.candor.core.cache.HeapPool;
 import dev.candor.core.edge.EdgeNode;
 import dev.candor.core.edge.EdgeSettings;
 import dev.candor.core.edge.EdgeStream;
@@ -11,6 +12,7 @@ import dev.candor.core.membership.MemberKey;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
+import dev.candor.core.node.Role;
 import dev.candor.core.node.StateMachine;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
@@ -63,7 +65,8 @@ final class TestNode implements StateMachine {
     transport.registerMetrics(registry);
     key = transport.deriveSessions(members::get, _ -> {});
     if (controlLoop != null) {
-      transport.splitThreads(createIdleStream(settings), controlLoop, ProcessHeap.getSize(1));
+      transport.splitThreads(
+          createIdleStream(settings), controlLoop, new HeapPool(ProcessHeap.getSize(1), Role.EDGE));
     }
     beforeStart.accept(transport);
     transport.start(this);

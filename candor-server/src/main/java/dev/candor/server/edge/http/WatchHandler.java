@@ -40,10 +40,6 @@ public final class WatchHandler implements HttpHandler {
   private final HttpHandler next;
   private final Map<EventLoop, WatchLoop> loops = new ConcurrentHashMap<>();
 
-  public WatchHandler(WatchSource source, AccessControl access, long maxBytes, HttpHandler next) {
-    this(source, access, new MemoryBudget(maxBytes), next);
-  }
-
   /**
    * Creates a handler whose watches count against {@code memory}. Other paths go to {@code next}.
    */
