@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.InlineRaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
@@ -44,6 +45,7 @@ final class FollowerAppender extends LogAppenderBase {
   private static final long APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ShardStateMachine stateMachine;
+  private final InlineRaftServer inlineServer;
   private final Supplier<@Nullable Replica> currentPeer;
   private final Semaphore wakeUps = new Semaphore(0);
 
@@ -61,9 +63,11 @@ final class FollowerAppender extends LogAppenderBase {
       LeaderState state,
       FollowerInfo follower,
       ShardStateMachine stateMachine,
+      InlineRaftServer inlineServer,
       Supplier<@Nullable Replica> currentPeer) {
     super(server, state, follower);
     this.stateMachine = stateMachine;
+    this.inlineServer = inlineServer;
     this.currentPeer = currentPeer;
     peer = currentPeer.get();
   }
@@ -166,7 +170,7 @@ final class FollowerAppender extends LogAppenderBase {
         follower.updateNextIndex(nextIndex);
         boolean isCompared = request.hasPreviousLog() || request.getEntriesCount() > 0;
         if (isCompared && follower.updateMatchIndex(nextIndex - 1)) {
-          getLeaderState().onFollowerSuccessAppendEntries(follower);
+          inlineServer.onMatchIndexRaised(follower);
         }
       }
       case INCONSISTENCY -> {

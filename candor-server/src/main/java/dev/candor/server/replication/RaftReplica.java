@@ -18,14 +18,11 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.CallId;
@@ -547,21 +544,13 @@ final class RaftReplica implements AutoCloseable {
             .setMessage(proposal)
             .build();
     try {
-      // The server's own method would first pass the request to another thread.
-      var _ =
-          ((RaftClientAsynchronousProtocol) division)
-              .submitClientRequestAsync(request)
-              .whenComplete((_, _) -> proposal.applied.complete(false));
-      while (getLeadingTerm() == proposal.fragment.term()) {
-        try {
-          boolean isCommitted = proposal.applied.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
-          gate.rememberBounds(stateMachine.getSyncedBounds());
-          return isCommitted;
-        } catch (TimeoutException _) {
-          // The leadership may have ended without an answer from Ratis.
-        }
-      }
-    } catch (IOException | ExecutionException e) {
+      transport
+          .getInlineServer()
+          .commitEntry(
+              request, proposal.applied, () -> getLeadingTerm() == proposal.fragment.term());
+      gate.rememberBounds(stateMachine.getSyncedBounds());
+      return proposal.applied.getNow(false);
+    } catch (IOException e) {
       LOGGER.warn("A commit was not replicated: {}", e.toString());
     }
     return false;

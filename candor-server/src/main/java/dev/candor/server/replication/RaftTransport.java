@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.Stream;
@@ -31,12 +32,14 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.impl.InlineRaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries Ratis's calls over {@link ReplicaLinks}, in place of its gRPC module, so that every vote
@@ -82,6 +85,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
   private final AtomicIntegerArray runningCallCounts = new AtomicIntegerArray(Replica.INDEX_COUNT);
+  private volatile @Nullable InlineRaftServer inlineServer;
   private volatile ReplicaLinks.Handler changeHandler =
       (_, _, _) -> {
         throw new IOException("the replica is starting");
@@ -104,7 +108,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
         new CallHandler(
             gate,
             electionTimer,
-            () -> stateMachine.getServer().join(),
+            this::getInlineServer,
             fitness::getOwnFitness,
             stateMachine,
             transfers);
@@ -139,8 +143,13 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     // After a failure here, Ratis would ignore close() and leak its threads; see startListening.
   }
 
+  InlineRaftServer getInlineServer() {
+    return Objects.requireNonNull(inlineServer);
+  }
+
   /** Accepts calls. Must follow the start of the server. */
   void startListening() throws IOException {
+    inlineServer = InlineRaftServer.install(stateMachine.getDivision());
     links.listen(
         (type, payload, callerList) -> {
           if (type == ELECT && !group.members().getQuorum().isVoter()) {
@@ -217,7 +226,8 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
     followers.put(follower.getId(), follower);
     int index = ReplicaGroup.toIndex(follower.getId());
-    return new FollowerAppender(server, state, follower, stateMachine, () -> group.findPeer(index));
+    return new FollowerAppender(
+        server, state, follower, stateMachine, getInlineServer(), () -> group.findPeer(index));
   }
 
   /**

@@ -153,6 +153,9 @@ public record ReplicaGroup(
     // Otherwise each commit is followed by a second entry, and sync, that records the commit index.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
 
+    // No request is ever repeated, and the default keeps each one's reply for 60 s.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ZERO);
+
     // The state machine is asked after every entry, and decides itself.
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);

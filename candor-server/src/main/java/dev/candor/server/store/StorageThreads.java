@@ -159,7 +159,8 @@ public final class StorageThreads implements AutoCloseable {
 
   @Override
   public void close() {
-    commitThread.shutdownNow();
+    // An interrupt would close the Raft log's file. A running commit ends with its store.
+    commitThread.shutdown();
     lookupThreads.shutdownNow();
     scanThread.shutdownNow();
     reservationThread.shutdownNow();

@@ -329,6 +329,42 @@ class RatisGuardTest extends ReplicaCluster {
     }
   }
 
+  @Test
+  void commitWaitsForTheLeadersOwnSync() throws Exception {
+    Replica leader = writeEverywhere();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    long index = getRaftLog(leader).getNextIndex();
+    injectWriteFailure(leader, released::join);
+    CommitLog log = leader.log;
+    FutureTask<Boolean> append = startTask(() -> log.append(createPut(2, new byte[10])));
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> getRaftLog(getFollower(leader, 1)).getFlushIndex() >= index);
+
+      // This takes the locks of the server and of the log, which the blocked write must not hold.
+      assertThat(leader.store.getDetails()).containsKey("log_position");
+      assertThat(append).isNotDone();
+    } finally {
+      released.complete(true);
+    }
+    await().atMost(TIMEOUT).until(() -> leader.store.getFailure() != null);
+  }
+
+  @Test
+  void leaderRestartsIfItCannotApplyItsCommit() throws Exception {
+    Replica leader = writeEverywhere();
+    CommitLog log = leader.log;
+    readField(leader.store, "replica.stateMachine", ShardStateMachine.class).getStore().close();
+
+    FutureTask<Boolean> append = startTask(() -> log.append(createPut(2, new byte[10])));
+
+    assertThat(append.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isFalse();
+    await().atMost(TIMEOUT).until(() -> leader.store.getFailure() != null);
+    await().atMost(TIMEOUT).until(leader.store::isCurrent);
+    assertThat(read(1)).hasSize(10);
+  }
+
   private static void replaceLogOutput(Replica replica, SegmentedRaftLogOutputStream output)
       throws Exception {
     Object worker = readField(getRaftLog(replica), "fileLogWorker", Object.class);
