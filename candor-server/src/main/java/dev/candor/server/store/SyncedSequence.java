@@ -2,7 +2,6 @@ package dev.candor.server.store;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
@@ -27,13 +26,12 @@ final class SyncedSequence implements Closeable {
     }
   }
 
-  /** An interrupt would close a {@code FileChannel}. */
-  private final RandomAccessFile file;
+  private final SyncableFile file;
 
   private long writtenIndex;
 
   SyncedSequence(Path storeDirectory) throws IOException {
-    file = new RandomAccessFile(storeDirectory.resolve(FILE_NAME).toFile(), "rw");
+    file = new SyncableFile(storeDirectory.resolve(FILE_NAME));
   }
 
   synchronized Bound readBound() throws IOException {
@@ -49,7 +47,7 @@ final class SyncedSequence implements Closeable {
       file.write(ByteBuffer.allocate(2 * Long.BYTES).putLong(0).putLong(batchIndex).array());
       writtenIndex = batchIndex;
     }
-    file.getFD().sync();
+    file.syncData();
   }
 
   @Override

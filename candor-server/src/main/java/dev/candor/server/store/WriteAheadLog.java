@@ -4,7 +4,6 @@ import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <p>A segment {@code commits-INDEX.log} holds those from {@code INDEX} up to the next segment's. A
  * record is a CRC-32C of the commit's index, length and bytes, then the length and the bytes. A new
  * segment begins after each flush and each failure, so no record follows an incomplete one, and no
- * synced record depends on a file whose sync has failed.
+ * synced record depends on a file whose sync has failed. Zeros can follow a segment's last record.
  *
  * <p>The caller serializes all methods except {@link #deleteThrough}.
  */
@@ -39,6 +38,15 @@ final class WriteAheadLog implements Closeable {
   /** Deleting a larger file would delay the syncs of other files. */
   private static final long SEGMENT_BYTES = 8 << 20;
 
+  /** Extends a segment ahead of its records, so that few syncs change its length. */
+  private static final int EXTENSION_BYTES = 256 << 10;
+
+  /** Larger writes would create larger folios in the page cache, which make each sync slower. */
+  private static final byte[] ZEROS = new byte[32 << 10];
+
+  /** From this size, a record extends the segment itself, so that a storm is not written twice. */
+  private static final int MIN_APPENDED_BYTES = 128 << 10;
+
   /** The log lacks at least the end of the commit, which therefore cannot appear after a crash. */
   static final class IncompleteWriteException extends IOException {
     IncompleteWriteException(String message, Throwable cause) {
@@ -49,10 +57,12 @@ final class WriteAheadLog implements Closeable {
   private final Path directory;
   private final SyncedSequence syncedSequence;
 
-  /** An interrupt would close a {@code FileChannel}. */
-  private @Nullable RandomAccessFile segment;
+  private @Nullable SyncableFile segment;
 
+  /** The end of the last record in {@link #segment}. */
   private long segmentBytes;
+
+  private long segmentLength;
   private long lastIndex;
 
   WriteAheadLog(Path directory) throws IOException {
@@ -87,9 +97,9 @@ final class WriteAheadLog implements Closeable {
 
   /** Returns once {@code commit} is synced. After a failure, the next call reuses its index. */
   void append(ByteBuffer commit) throws IOException {
-    RandomAccessFile file = writeRecord(commit);
+    SyncableFile file = writeRecord(commit);
     try {
-      file.getFD().sync();
+      file.syncData();
     } catch (IOException e) {
       discardRecord();
       throw new IOException("cannot sync the write-ahead log: " + e.getMessage(), e);
@@ -136,17 +146,33 @@ final class WriteAheadLog implements Closeable {
     syncedSequence.close();
   }
 
-  private RandomAccessFile writeRecord(ByteBuffer commit) throws IncompleteWriteException {
+  private SyncableFile writeRecord(ByteBuffer commit) throws IncompleteWriteException {
     try {
       if (segment == null) {
         deleteIncompleteSegment();
         segmentBytes = 0;
-        segment = new RandomAccessFile(resolveSegment(lastIndex + 1).toFile(), "rw");
+        segmentLength = 0;
+        segment = new SyncableFile(resolveSegment(lastIndex + 1));
         DataDirectory.sync(directory);
       }
-      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      segment.write(header.putInt(computeChecksum(commit)).putInt(commit.remaining()).array());
-      segment.write(commit.array(), commit.arrayOffset() + commit.position(), commit.remaining());
+      ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + commit.remaining());
+      record.putInt(computeChecksum(commit)).putInt(commit.remaining()).put(commit.duplicate());
+      int length = record.capacity();
+      long endOffset = segmentBytes + length;
+      if (endOffset > segmentLength && length < MIN_APPENDED_BYTES) {
+        segment.seek(segmentLength);
+        for (int offset = 0; offset < EXTENSION_BYTES; offset += ZEROS.length) {
+          segment.write(ZEROS);
+        }
+        segmentLength += EXTENSION_BYTES;
+      }
+      // A write that fails must leave the record invalid, so it ends at a byte that the file lacks.
+      while (endOffset <= segmentLength && length > 0 && record.get(length - 1) == 0) {
+        length--;
+      }
+      segment.seek(segmentBytes);
+      segment.write(record.array(), 0, length);
+      segmentLength = Math.max(segmentLength, endOffset);
       return segment;
     } catch (IOException e) {
       discardRecord();
@@ -157,7 +183,7 @@ final class WriteAheadLog implements Closeable {
 
   /** Frees the disk space of a failed record, if the disk allows that. */
   private void discardRecord() {
-    RandomAccessFile file = segment;
+    SyncableFile file = segment;
     if (file != null) {
       IOUtils.cleanup(LOGGER, () -> file.setLength(segmentBytes));
     }

@@ -53,7 +53,7 @@ class DamagedStoreTest {
   @ValueSource(ints = {0, 5, 30, -1})
   void damagedWriteAheadLogIsRefusedAndPreserved(int offset) throws IOException {
     Path log = findFile(".*log");
-    long fileOffset = Math.floorMod(offset, Files.size(log));
+    long fileOffset = Math.floorMod(offset, FileDamage.findLogEnd(log));
     FileDamage.flipBit(log, fileOffset);
     assertThatThrownBy(this::openStore).isInstanceOf(DamagedStoreException.class);
 
@@ -67,6 +67,7 @@ class DamagedStoreTest {
   void incompleteLastRecordIsDiscarded() throws IOException {
     Path log = findFile(".*log");
     byte[] halfRecord = Arrays.copyOf(Arrays.copyOf(Files.readAllBytes(log), 30), 200);
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), FileDamage.findLogEnd(log)));
     Files.write(log, halfRecord, StandardOpenOption.APPEND);
 
     try (RocksStore store = openStore()) {

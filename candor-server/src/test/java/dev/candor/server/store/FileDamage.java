@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +80,16 @@ public final class FileDamage {
 
   public static int findOffset(Path file, String text) throws IOException {
     return Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(text);
+  }
+
+  /** Returns the offset after the last record of a single copy's log, where its zeros begin. */
+  static int findLogEnd(Path segment) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment));
+    int offset = 0;
+    while (offset + Long.BYTES <= bytes.limit() && bytes.getLong(offset) != 0) {
+      offset += Long.BYTES + bytes.getInt(offset + Integer.BYTES);
+    }
+    return offset;
   }
 
   public static void flipBit(Path file, long offset) throws IOException {

@@ -63,7 +63,7 @@ class SingleCopyCrashTest {
   @ValueSource(ints = {0, 3, 8, 20, -3, -8, -20})
   void powerCutDuringAnAppendLosesOnlyThatCommit(int keptBytes) throws IOException {
     Path segment = findSegment(2);
-    int syncedLength = (int) Files.size(segment);
+    int syncedLength = FileDamage.findLogEnd(segment);
     byte[] bound = Files.readAllBytes(storeDirectory.resolve(BOUND_FILE));
     writeKey(3);
     store.close();
@@ -75,6 +75,46 @@ class SingleCopyCrashTest {
     assertThat(restartAndListKeys()).containsExactly(1, 2);
     writeKey(4);
     assertThat(restartAndListKeys()).containsExactly(1, 2, 4);
+  }
+
+  /** A sync that changes a file's length waits for the file system's journal. */
+  @Test
+  void smallCommitKeepsTheLengthOfItsSegment() throws IOException {
+    Path segment = findSegment(2);
+    long length = Files.size(segment);
+
+    writeKey(3);
+
+    assertThat(findSegment(3)).isEqualTo(segment).hasSize(length);
+  }
+
+  /** The records end inside, across and beyond the zeros that the segment was extended by. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100 << 10, 300 << 10})
+  void commitsThatEndInZerosAreReplayed(int valueBytes) throws IOException {
+    for (int key = 20; key < 35; key++) {
+      Mutations mutations = new Mutations();
+      mutations.put(new byte[] {(byte) key}, new byte[valueBytes]);
+      store.writeDurably(mutations);
+    }
+    writeKey(3);
+
+    assertThat(restartAndListKeys()).containsExactly(1, 2, 3);
+    try (StoreSnapshot view = store.openSnapshot()) {
+      assertThat(view.get(new byte[] {34})).isEqualTo(new byte[valueBytes]);
+    }
+  }
+
+  @Test
+  void interruptedThreadStillCommits() throws IOException {
+    Thread.currentThread().interrupt();
+    writeKey(3);
+    assertThat(Thread.interrupted()).isTrue();
+
+    assertThat(restartAndListKeys()).containsExactly(1, 2, 3);
+    try (var bound = new SyncedSequence(storeDirectory)) {
+      assertThat(bound.readBound().batchIndex()).isGreaterThanOrEqualTo(5);
+    }
   }
 
   /** Otherwise damage in an acknowledged record could pass as a power cut during its append. */
