@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * from the same instance, and shares the fills that it creates.
  */
 final class PushOffers {
+  /**
+   * Each region visits every offer on the mesh thread, and its budget pays for fewer than these.
+   * Occasionally written keys take only half, so that a large batch leaves room for the others.
+   */
+  static final int MAX_SIZE = 1 << 16;
+
   private final SealedChanges changes;
   private final int[] changeIndexes;
   private final int[] interestBits;
@@ -42,7 +48,8 @@ final class PushOffers {
         continue;
       }
       WriteBursts.Activity activity = bursts.recordWrite(interestBits[index]);
-      if (changes.isVisible(index)) {
+      int maxSize = activity == WriteBursts.Activity.OCCASIONAL ? MAX_SIZE / 2 : MAX_SIZE;
+      if (size < maxSize && changes.isVisible(index)) {
         changeIndexes[size] = index;
         interestBits[size] = interestBits[index];
         needsInterest[size] =

@@ -17,6 +17,9 @@ final class SentVersions {
   /** Exceeds the time for which an origin can still read a replaced version. */
   private static final long RETENTION_TICKS = 5_000;
 
+  /** Recording a larger delta, such as a whole shard's, would delay the stamps. */
+  static final int MAX_REPLACED_COUNT = 1 << 19;
+
   /** Fills to further regions keep the reason that their owner gave. */
   private static final int MAX_REGION_COUNT = 256;
 
@@ -43,17 +46,20 @@ final class SentVersions {
   private final TreeMap<Long, Replacement> replacementsByTick = new TreeMap<>();
   private long lastReplacementTick;
   private long epoch;
-  private long epochStartTick = Long.MAX_VALUE;
+
+  /** The start of the epoch, or the last delta above {@link #MAX_REPLACED_COUNT}. */
+  private long startTick = Long.MAX_VALUE;
+
   private long forgottenThrough = Long.MAX_VALUE;
 
   void onSealed(Delta delta) {
     if (delta.lineage().epoch() != epoch) {
       epoch = delta.lineage().epoch();
-      epochStartTick = delta.fromTick();
-      forgottenThrough = delta.fromTick();
-      regionIndexes.clear();
-      sentRegions = new RegionMatrix();
-      replacementsByTick.clear();
+      forgetVersions(delta.fromTick());
+    }
+    if (delta.keyIds().size() > MAX_REPLACED_COUNT) {
+      forgetVersions(delta.toTick());
+      return;
     }
     while (!replacementsByTick.isEmpty()
         && replacementsByTick.firstKey() < delta.toTick() - RETENTION_TICKS) {
@@ -74,10 +80,18 @@ final class SentVersions {
     if (!addVersion(region, stored)) {
       return ownerReason.isRepeat() ? ownerReason : FillReason.OWNER_CHANGED;
     }
-    // A version of an earlier epoch may have been sent in that epoch.
-    return ownerReason.isRepeat() && stored.value().version().tick() > epochStartTick
+    // An earlier version may have been sent before that tick.
+    return ownerReason.isRepeat() && stored.value().version().tick() > startTick
         ? FillReason.INVALIDATED
         : ownerReason;
+  }
+
+  private void forgetVersions(long tick) {
+    startTick = tick;
+    forgottenThrough = tick;
+    regionIndexes.clear();
+    sentRegions = new RegionMatrix();
+    replacementsByTick.clear();
   }
 
   /** Returns false if the version was recorded already. */

@@ -67,6 +67,21 @@ class PushSelectionTest {
     assertThat(countPushes(PushPolicy.RECENT, 500, 2)).isGreaterThanOrEqualTo(2 * ordinaryCount);
   }
 
+  @Test
+  void veryLargeBatchOffersALimitedNumberOfKeysAndLeavesRoomForABurst() {
+    var stored = new ShardReader.StoredVersion(1, new Value(new Version(0, 1, 0), "", null), 1);
+    List<Fill> fills =
+        Stream.concat(IntStream.range(0, 200_000).mapToObj(key -> "/" + key), Stream.of("/0"))
+            .map(key -> new Fill(key, stored, false))
+            .toList();
+
+    var offers = new PushOffers(SealedChanges.of(fills), _ -> PushPolicy.RECENT, bursts, 0);
+
+    assertThat(offers.size()).isBetween(PushOffers.MAX_SIZE / 2, PushOffers.MAX_SIZE);
+    assertThat(offers.getInterestBit(offers.size() - 1))
+        .isEqualTo(PushFilter.getBitIndex("/0".hashCode()));
+  }
+
   /** Returns the pushes of the last of {@code tickCount} ticks that change the same read keys. */
   private static int countPushes(PushPolicy policy, int keyCount, int tickCount) {
     Value value = new Value(new Version(0, 1, 0), "", new byte[1_000]);
