@@ -4,7 +4,6 @@
 regional: the CPU time of all nodes for a read whose value another edge of the region has.
 pages:    page misses per second on one core, alternating with nginx. Needs nginx and wrk.
 overload: an open-loop flood of misses at an edge on one core, beside a reader of hits.
-watch:    the delay of watch events after the acknowledgement of their write.
 """
 
 import argparse
@@ -235,40 +234,6 @@ async def measure_overload(cluster: Cluster, options: argparse.Namespace) -> Non
             client.writer.close()
 
 
-async def measure_watches(cluster: Cluster, options: argparse.Namespace) -> None:
-    """Each watcher follows its own key, and one of --shared-keys others. One key changes at a time."""
-    edge = cluster["edges"][0]
-    arrivals: dict[bytes, list[float]] = collections.defaultdict(list)
-
-    async def follow_events(connection: Connection) -> None:
-        while chunk := await connection[0].read(1 << 16):
-            for value in re.findall(rb'"value":"(\d+)"', chunk)[-1:]:
-                arrivals[value].append(time.monotonic())
-
-    tasks = []
-    for index in range(options.watchers):
-        connection = await connect_cleartext(edge)
-        query = f"key=/own/{index}&key=/shared/{index % options.shared_keys}"
-        connection[1].write(f"GET /_candor/watch?checks_age&{query} HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
-        tasks.append(asyncio.create_task(follow_events(connection)))
-    await asyncio.sleep(5)
-    for round_index in range(-1, options.rounds):
-        before = read_cpu_micros([edge["pid"]])
-        start = time.monotonic()
-        delays: list[float] = []
-        while time.monotonic() < start + options.seconds:
-            value = str(time.time_ns())
-            key = f"/shared/{int(value) // 1000 % options.shared_keys}"
-            acknowledged = await asyncio.to_thread(write_value, cluster, key, value)
-            async with asyncio.timeout(10):
-                while len(arrivals[value.encode()]) < options.watchers // options.shared_keys:
-                    await asyncio.sleep(0.005)
-            delays += [arrival - acknowledged for arrival in arrivals.pop(value.encode())]
-        cores = (read_cpu_micros([edge["pid"]]) - before).total() / 1e6 / (time.monotonic() - start)
-        if round_index >= 0:
-            print(f"events {format_latencies(delays)}; edge {cores:.2f} cores", flush=True)
-
-
 def set_affinity(pids: list[int], cores: list[int]) -> None:
     for pid in pids:
         subprocess.run(
@@ -358,14 +323,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("kind", choices=["regional", "pages", "overload", "watch"])
+    parser.add_argument("kind", choices=["regional", "pages", "overload"])
     parser.add_argument("--launcher", default=LAUNCHER, help="bin/candor of the build to measure")
     parser.add_argument("--rate", type=int, default=1000, help="misses per second")
     parser.add_argument("--seconds", type=int, default=5, help="the duration of a round")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--warm-up", type=int, default=100_000, help="reads before the first round")
-    parser.add_argument("--watchers", type=int, default=10_000)
-    parser.add_argument("--shared-keys", type=int, default=100)
     parser.add_argument(
         "--directory", default="/dev/shm", help="holds the stores and nginx's cache"
     )
@@ -373,11 +336,10 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         if options.kind == "pages":
             measure_pages(Path(directory), options)
-        elif options.kind in ("overload", "watch"):
+        elif options.kind == "overload":
             flags = ["--edges-per-region=1", "--set=http.tls=false", "--edge-heap=3GiB"]
-            measure = measure_overload if options.kind == "overload" else measure_watches
             with run_cluster(options.launcher, Path(directory), *flags) as cluster:
-                asyncio.run(measure(cluster, options))
+                asyncio.run(measure_overload(cluster, options))
         else:
             with run_cluster(
                 options.launcher, Path(directory), "--edges-per-region=4", "--shards=1"

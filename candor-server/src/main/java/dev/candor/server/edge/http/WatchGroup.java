@@ -32,6 +32,7 @@ final class WatchGroup {
 
   private final WatchSource source;
   private final ReadRequest request;
+  private final HeartbeatQueue heartbeats;
   private final int[] shards;
   private final @Nullable Entry[] entries;
   private final List<Watcher> watchers = new ArrayList<>(1);
@@ -57,8 +58,9 @@ final class WatchGroup {
   /** Why the last read was refused, or the snapshot expired, while the edge had its leases. */
   private ReadResult.@Nullable Cause refusalCause;
 
-  WatchGroup(WatchSource source, ReadRequest request) {
+  WatchGroup(WatchSource source, ReadRequest request, HeartbeatQueue heartbeats) {
     this.source = source;
+    this.heartbeats = heartbeats;
     this.request = request;
     shards = request.keys().stream().mapToInt(source.topology()::getShard).toArray();
     entries = new Entry[shards.length];
@@ -134,7 +136,7 @@ final class WatchGroup {
     return !isRenewalDue(nowNanos);
   }
 
-  /** Sends what is due. It returns true until the caller calls {@link #startRead}. */
+  /** Sends or queues what is due. It returns true until the caller calls {@link #startRead}. */
   boolean pollNeedsRead(long nowNanos) {
     // The leases are loaded before the entries that they vouch for, as in HitPath.
     long leaseStampNanos = computeLeaseStamp(nowNanos);
@@ -145,11 +147,15 @@ final class WatchGroup {
     if (!isStale && !Stamps.isFresh(stampNanos, nowNanos)) {
       reportStale(hasLeases ? ReadResult.Cause.TIMEOUT : ReadResult.Cause.SHARD_UNREACHABLE);
     }
-    if (nowNanos >= heartbeatNanos) {
+    // A renewal in the second half of the interval starts the next one, which saves a send.
+    if (nowNanos >= heartbeatNanos
+        || (nowNanos + HEARTBEAT_NANOS / 2 >= heartbeatNanos && isRenewalDue(nowNanos))) {
       heartbeatNanos = nowNanos + HEARTBEAT_NANOS;
       announcedStampNanos = stampNanos;
-      watchers.removeIf(watcher -> !watcher.sendHeartbeat(versions, stampNanos));
-      newWatchers.removeIf(watcher -> !watcher.sendHeartbeat(versions, stampNanos));
+      watchers.removeIf(watcher -> !watcher.checkContinuation());
+      newWatchers.removeIf(watcher -> !watcher.checkContinuation());
+      watchers.forEach(watcher -> queueHeartbeat(watcher, /* hasComment= */ true));
+      newWatchers.forEach(watcher -> queueHeartbeat(watcher, /* hasComment= */ true));
       // A lapsed lease is reported as such, and must not count once it has been renewed.
       refusalCause = hasLeases ? refusalCause : null;
       source.metrics().recordHeartbeats(watchers.size() + newWatchers.size(), refusalCause);
@@ -158,7 +164,7 @@ final class WatchGroup {
       }
     } else if (isRenewalDue(nowNanos)) {
       announcedStampNanos = stampNanos;
-      watchers.forEach(watcher -> watcher.sendRenewal(versions, stampNanos));
+      watchers.forEach(watcher -> queueHeartbeat(watcher, /* hasComment= */ false));
     }
     return !isReading && hasLeases && nowNanos >= retryNanos && (!isCurrent || hasLaggingWatcher);
   }
@@ -236,6 +242,13 @@ final class WatchGroup {
       receivers.forEach(watcher -> watcher.endWatch(problem));
     } else {
       receivers.forEach(watcher -> watcher.sendSnapshot(current, event, stampNanos));
+    }
+  }
+
+  /** The heartbeat has the versions and the stamp of the time at which it is sent. */
+  private void queueHeartbeat(Watcher watcher, boolean hasComment) {
+    if (watcher.markHeartbeatDue(hasComment)) {
+      heartbeats.addHeartbeat(() -> watcher.sendDueHeartbeat(versions, stampNanos));
     }
   }
 

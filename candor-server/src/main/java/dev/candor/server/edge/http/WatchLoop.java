@@ -73,6 +73,7 @@ final class WatchLoop {
   private final WatchBudget budget;
   private final LargeReadBudget largeReadBudget;
   private final EventLoop loop;
+  private final HeartbeatQueue heartbeats;
   private final Map<ReadRequest, WatchGroup> groups = new HashMap<>();
   private final List<WatchGroup> polledGroups = new ArrayList<>();
 
@@ -95,6 +96,7 @@ final class WatchLoop {
     this.largeReadBudget = largeReadBudget;
     this.source = source;
     this.loop = loop;
+    heartbeats = new HeartbeatQueue(loop);
   }
 
   /** Returns the instance of {@code request} whose keys are in memory already, if there is one. */
@@ -146,7 +148,7 @@ final class WatchLoop {
 
   private WatchGroup createGroup(ReadRequest request) {
     retainRequest(request);
-    polledGroups.add(new WatchGroup(source, request));
+    polledGroups.add(new WatchGroup(source, request, heartbeats));
     return polledGroups.getLast();
   }
 

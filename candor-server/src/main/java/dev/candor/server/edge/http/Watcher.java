@@ -10,6 +10,7 @@ import dev.candor.server.http.ProblemException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Future;
@@ -53,6 +54,8 @@ final class Watcher {
 
   private int pendingWriteCount;
 
+  private boolean isHeartbeatDue;
+  private boolean isCommentDue;
   private boolean hasSkippedSnapshot;
   private boolean isStale;
   private boolean isEnded;
@@ -102,7 +105,10 @@ final class Watcher {
     if (!checkToken()) {
       return;
     }
-    ChannelFuture written = exchange.writeSharedChunk(event);
+    // The event and its heartbeat share a system call.
+    byte[][] parts = Arrays.copyOf(event, event.length + 1);
+    parts[event.length] = formatHeartbeat(stampNanos).getBytes(StandardCharsets.UTF_8);
+    ChannelFuture written = exchange.writeSharedChunk(parts);
     if (written == null) {
       hasSkippedSnapshot = true;
       sendStale(ReadResult.Cause.OVERLOADED);
@@ -113,7 +119,6 @@ final class Watcher {
       isStale = false;
       snapshotWrite = written;
       trackWrite(written);
-      sendText(formatHeartbeat(versions, stampNanos));
     }
   }
 
@@ -136,25 +141,36 @@ final class Watcher {
     }
   }
 
-  /** Confirms that {@code versions} were current at {@code stampNanos}, if the client has them. */
-  void sendRenewal(List<Version> versions, long stampNanos) {
-    String event = formatHeartbeat(versions, stampNanos);
-    if (!event.isEmpty() && !isEnded && pendingWriteCount == 0) {
-      sendText(event);
-    }
-  }
-
   /**
-   * As {@link #sendRenewal}, with a comment in any case. Returns false once the watch has ended.
+   * Ends the watch if the edge is stopping or its token is invalid. Returns whether it continues.
    */
-  boolean sendHeartbeat(List<Version> versions, long stampNanos) {
+  boolean checkContinuation() {
     if (exchange.isDraining()) {
       endWatch(Problem.createRefusal("stopping", "the edge is stopping"));
     }
-    if (checkToken() && pendingWriteCount == 0) {
-      sendText(COMMENT + formatHeartbeat(versions, stampNanos));
+    return checkToken();
+  }
+
+  /** Prepares {@link #sendDueHeartbeat}. Returns false if such a call is outstanding already. */
+  boolean markHeartbeatDue(boolean hasComment) {
+    boolean wasDue = isHeartbeatDue;
+    isHeartbeatDue = true;
+    isCommentDue |= hasComment;
+    return !wasDue;
+  }
+
+  /**
+   * Confirms that {@code versions} were current at {@code stampNanos}, if the client has them. A
+   * due comment is sent in any case.
+   */
+  void sendDueHeartbeat(List<Version> versions, long stampNanos) {
+    boolean hasVersions = !sentVersions.isEmpty() && sentVersions.equals(versions);
+    String text = (isCommentDue ? COMMENT : "") + (hasVersions ? formatHeartbeat(stampNanos) : "");
+    isHeartbeatDue = false;
+    isCommentDue = false;
+    if (!text.isEmpty() && !isEnded && pendingWriteCount == 0) {
+      sendText(text);
     }
-    return !isEnded;
   }
 
   /** Ends the stream with a stale event, because nothing keeps its last snapshot fresh. */
@@ -197,10 +213,7 @@ final class Watcher {
     return !isEnded;
   }
 
-  private String formatHeartbeat(List<Version> versions, long stampNanos) {
-    if (sentVersions.isEmpty() || !sentVersions.equals(versions)) {
-      return "";
-    }
+  private String formatHeartbeat(long stampNanos) {
     long sentAtMillis = TimeUnit.NANOSECONDS.toMillis(RawClock.readNanos() - startNanos);
     long ageMillis = Math.ceilDiv(clock.readNanos() - stampNanos, MIN_CLOCK_NANOS_PER_MILLI);
     return "event: heartbeat\ndata: {\"current_at_ms\":"
