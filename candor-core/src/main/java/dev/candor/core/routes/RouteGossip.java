@@ -2,6 +2,7 @@ package dev.candor.core.routes;
 
 import dev.candor.core.broadcast.BroadcastMessage;
 import dev.candor.core.lease.ClockMessage;
+import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Network;
 import dev.candor.core.node.Peer;
@@ -92,6 +93,7 @@ public final class RouteGossip {
   private State state = new State(RuleSet.NONE.getHash(), MAX_HOP_COUNT, List.of());
   private long revision;
   private RouteVotes votes = RouteVotes.NONE;
+  private long originPushNanos = Stamps.NONE;
   private long nextUpdateNanos = Long.MIN_VALUE;
 
   /**
@@ -126,6 +128,12 @@ public final class RouteGossip {
                   && message instanceof RepairMessage);
       contact = createsContact ? getContact(sender, nowNanos) : findContact(sender, nowNanos);
     } else {
+      if (sender.role() == Role.ORIGIN && isPush(message)) {
+        // The first push makes this edge a subscriber, whose next message must count the origins.
+        nextUpdateNanos =
+            nowNanos - originPushNanos > SILENCE_TIMEOUT_NANOS ? nowNanos : nextUpdateNanos;
+        originPushNanos = nowNanos;
+      }
       return;
     }
     if (nowNanos >= nextUpdateNanos || ownRules.get().getHash() != state.rulesHash()) {
@@ -136,6 +144,12 @@ public final class RouteGossip {
       contact.retryNanos = Math.min(2 * contact.retryNanos, MAX_RETRY_NANOS);
       network.send(sender.address(), new Offer(revision, state, contact.offer == null));
     }
+  }
+
+  private static boolean isPush(Message message) {
+    return message instanceof BroadcastMessage.Push
+        || message instanceof BroadcastMessage.AggregatedPush
+        || message instanceof BroadcastMessage.Fragment;
   }
 
   private @Nullable Contact findContact(Peer peer, long nowNanos) {
@@ -217,7 +231,7 @@ public final class RouteGossip {
         (contact.peer.role() == Role.ORIGIN ? origins : edges).add(contact);
       }
     }
-    State next = computeState(own, origins, edges);
+    State next = computeState(own, origins, edges, nowNanos);
     if (!next.equals(state)) {
       // No node copies an origin's count of the origins.
       if (ownRole == Role.EDGE || next.rulesHash() != state.rulesHash()) {
@@ -243,8 +257,12 @@ public final class RouteGossip {
     }
   }
 
-  private State computeState(RuleSet own, List<Contact> origins, List<Contact> edges) {
-    if (ownRole == Role.EDGE && !origins.isEmpty()) {
+  private State computeState(
+      RuleSet own, List<Contact> origins, List<Contact> edges, long nowNanos) {
+    // A former subscriber that goes on probing may know only some of the origins.
+    if (ownRole == Role.EDGE
+        && !origins.isEmpty()
+        && nowNanos - originPushNanos <= SILENCE_TIMEOUT_NANOS) {
       return new State(own.getHash(), 0, reduceCounts(countRules(origins)));
     }
     // The latest change wins a tie, because a peer that no longer hears this node offers none.

@@ -12,6 +12,7 @@ import dev.candor.core.node.Peer;
 import dev.candor.core.node.Role;
 import dev.candor.core.wire.Lane;
 import dev.candor.core.wire.Message;
+import dev.candor.core.wire.TrafficKind;
 import dev.candor.core.wire.WireReader;
 import dev.candor.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ class RouteGossipTest {
   private static final RuleSet CLOSED = new RuleSet("closed".getBytes(UTF_8));
   private static final Message RENEWAL =
       new BroadcastMessage.Subscribe(0, 0, false, false, 0, List.of());
+  private static final Message HEARTBEAT =
+      new BroadcastMessage.Push(
+          Lane.DATAGRAM, TrafficKind.CONTROL, 0, List.of(), List.of(), List.of());
 
   private final Map<Address, Node> nodes = new HashMap<>();
   private final List<Runnable> deliveries = new ArrayList<>();
@@ -84,6 +88,7 @@ class RouteGossipTest {
 
     void renewSubscription(Node upstream) {
       send(upstream.self.address(), RENEWAL);
+      upstream.send(self.address(), HEARTBEAT);
       upstream.send(self.address(), new ClockMessage.Pong(self.bootId(), 0, 0));
     }
 
@@ -138,6 +143,20 @@ class RouteGossipTest {
     edges.getLast().rules = CLOSED;
     runSeconds(1);
     assertThat(edges.getLast().votes.edges().countsByRules()).containsOnlyKeys(OPEN);
+  }
+
+  @Test
+  void formerSubscriberThatProbesOneOriginCopiesTheCountOfAll() {
+    Node prober = edges.get(1);
+    Node origin = origins.getFirst();
+    prober.renewSubscription(origin);
+    for (int second = 0; second < 15; second++) {
+      origin.rules = second < 12 ? OPEN : CLOSED;
+      prober.send(origin.self.address(), new ClockMessage.Ping(0));
+      origin.send(prober.self.address(), new ClockMessage.Pong(prober.self.bootId(), 0, 0));
+      runSeconds(1);
+    }
+    assertThat(nodes.values()).noneMatch(node -> node.hasQuorum(CLOSED));
   }
 
   @Test
