@@ -41,6 +41,7 @@ final class PurgeClient {
   /** By key, the latest intent whose response was lost. A restarted origin has forgotten those. */
   private final Map<String, PurgeIntent> lostIntents = new LinkedHashMap<>();
 
+  private final LatePurges latePurges = new LatePurges();
   private long nextRequestId;
 
   PurgeClient(PageContext context) {
@@ -146,13 +147,14 @@ final class PurgeClient {
   }
 
   boolean hasLostIntents() {
-    return !lostIntents.isEmpty();
+    return !lostIntents.isEmpty() || !latePurges.isEmpty();
   }
 
   void checkTimeouts(long nowNanos) {
     queues.values().forEach(queue -> queue.checkTimeouts(nowNanos));
     cancelEndedIntents(nowNanos);
     checkLostIntents(nowNanos);
+    latePurges.purgeDueKeys(key -> purge(key, _ -> {}, nowNanos), nowNanos);
     renewedIntents.removeIf(intent -> nowNanos >= intent.deadlineNanos);
     for (PurgeIntent intent : renewedIntents) {
       if (nowNanos >= intent.renewalNanos) {
@@ -175,6 +177,7 @@ final class PurgeClient {
       if (nowNanos >= intent.deadlineNanos) {
         intents.remove();
         purge(intent.key, _ -> {}, nowNanos);
+        latePurges.addKey(intent.key, nowNanos);
       } else if (nowNanos >= intent.renewalNanos) {
         renewLostIntent(intent, nowNanos);
       }

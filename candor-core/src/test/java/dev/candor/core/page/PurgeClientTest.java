@@ -94,7 +94,7 @@ class PurgeClientTest {
     region.advanceMillis(TIMEOUT.toMillis() - 2_000);
     assertThat(confirmPurges(0)).endsWith(intent.getKey());
     region.advanceMillis(2_000);
-    assertThat(confirmPurges(0)).isEmpty();
+    assertThat(confirmPurges(0)).containsOnly(intent.getKey());
   }
 
   @Test
@@ -157,6 +157,23 @@ class PurgeClientTest {
     assertThat(region.network.takeMessages(sent -> sent.destination().equals(sender.address())))
         .map(envelope -> (PageMessage) envelope.message())
         .containsExactly(new PageMessage.Purged(7, new Version(0, 1, 0)));
+  }
+
+  @Test
+  void lostResponseIsPurgedAtDoublingIntervalsAfterItsTimeout() {
+    var intent = new PurgeIntent(LIVE_PATH, Duration.ofSeconds(2));
+    edge.abandonIntent(intent, region.nowNanos);
+    confirmPurges(0);
+    List<Integer> purgeSeconds = new ArrayList<>();
+    for (int second = 1; second <= 9_000; second++) {
+      region.nowNanos += TimeUnit.SECONDS.toNanos(1);
+      edge.poll(region.nowNanos);
+      if (confirmPurges(0).contains(intent.getKey())) {
+        purgeSeconds.add(second - 2);
+      }
+    }
+    assertThat(purgeSeconds)
+        .containsExactly(0, 1, 3, 7, 15, 31, 63, 127, 255, 511, 1023, 2047, 4095);
   }
 
   @Test
