@@ -338,11 +338,14 @@ final class RecoveryGate {
   }
 
   synchronized boolean allowsLeader(long term) {
-    return bounds != null && term >= bounds.term();
+    return bounds != null && term >= bounds.term() && !memory.mayBeRestored();
   }
 
   synchronized boolean allowsVote(long term, TermIndex candidateLastEntry) {
-    return bounds != null && term > bounds.term() && (isCurrent || isReachedBy(candidateLastEntry));
+    return bounds != null
+        && term > bounds.term()
+        && (isCurrent || isReachedBy(candidateLastEntry))
+        && !memory.mayBeRestored();
   }
 
   synchronized boolean mayReuseTerm(long term) {

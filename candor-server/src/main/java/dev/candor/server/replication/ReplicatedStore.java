@@ -24,13 +24,19 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica of a shard's Raft group. Its thread reports changes of leadership, and restarts the
  * Raft server after a failure, such as a full disk, from which Ratis does not recover. If its files
- * are damaged, it restarts without them.
+ * are damaged, it restarts without them. After a long suspend it restarts without its {@link
+ * VolatileReplicaState}, because a machine that returns to a snapshot of its memory sees the same.
  */
 public final class ReplicatedStore implements ShardStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedStore.class);
   private static final long POLL_MILLIS = 50;
   private static final long HANDOVER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RESTART_DELAY_MILLIS = 2_000;
+
+  /**
+   * Spares the usual steps of the wall clock, which {@link LeaseClock} cannot tell from a suspend.
+   */
+  private static final long LONG_SUSPEND_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final ReplicaGroup group;
   private final long startNanos;
@@ -54,6 +60,7 @@ public final class ReplicatedStore implements ShardStore {
     this.group = group;
     this.directory = directory;
     this.clock = clock;
+    watchForSuspend();
   }
 
   @Override
@@ -198,7 +205,26 @@ public final class ReplicatedStore implements ShardStore {
     }
   }
 
+  private void watchForSuspend() {
+    long limitNanos = clock.getUncountedNanos() + LONG_SUSPEND_NANOS - LeaseClock.JUMP_NANOS;
+    group
+        .memory()
+        .setRestoreCheck(
+            () -> {
+              // Only a reading notices a suspend.
+              var _ = clock.readNanos();
+              return clock.getUncountedNanos() >= limitNanos;
+            });
+  }
+
   private RaftReplica startReplica() throws IOException {
+    if (group.memory().mayBeRestored()) {
+      LOGGER.warn(
+          "The wall clock has gained over {} s on the monotonic one, as after the restore of a virtual machine; this replica recovers as after a reboot",
+          TimeUnit.NANOSECONDS.toSeconds(LONG_SUSPEND_NANOS));
+      group.memory().discardState();
+      watchForSuspend();
+    }
     if (damage != null) {
       DamageRepair.discardFiles(group.withCurrentIndex(), directory, damage);
       damage = null;
@@ -248,7 +274,7 @@ public final class ReplicatedStore implements ShardStore {
 
   /**
    * Returns when the store is closed, or the replica {@linkplain RaftReplica#needsRestart needs a
-   * restart}.
+   * restart}, as also after a long suspend.
    */
   private void reportLeadership(RaftReplica current, Listener listener, long firstTerm)
       throws IOException, InterruptedException {
@@ -257,7 +283,7 @@ public final class ReplicatedStore implements ShardStore {
     boolean wasCurrent = false;
     String reportedLoss = null;
     try {
-      while (closed.getCount() > 0 && !current.needsRestart()) {
+      while (closed.getCount() > 0 && !current.needsRestart() && !group.memory().mayBeRestored()) {
         long term = current.pollPreparedTerm();
         current.checkProgress();
         if (!wasCurrent && current.isCurrent()) {

@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,7 @@ final class VolatileReplicaState {
   private static final int SLOT_COUNT = FURTHER_PEER_SLOT + Replica.INDEX_COUNT - FIRST_PEER_COUNT;
 
   private final MemorySegment segment;
+  private volatile BooleanSupplier restoreCheck = () -> false;
 
   private VolatileReplicaState(MemorySegment segment) {
     this.segment = segment;
@@ -101,6 +103,16 @@ final class VolatileReplicaState {
       return new VolatileReplicaState(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto()));
     }
+  }
+
+  /** Sets the thread-safe source of {@link #mayBeRestored}. */
+  void setRestoreCheck(BooleanSupplier check) {
+    restoreCheck = check;
+  }
+
+  /** Returns whether the machine may have returned to a snapshot of its memory. Thread-safe. */
+  boolean mayBeRestored() {
+    return restoreCheck.getAsBoolean();
   }
 
   long getId() {

@@ -33,7 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class ReplicaCluster {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  final LeaseClock clock = new LeaseClock(System::nanoTime, System::currentTimeMillis);
+  volatile long wallOffsetMillis;
+  final LeaseClock clock =
+      new LeaseClock(System::nanoTime, () -> System.currentTimeMillis() + wallOffsetMillis);
   final List<Replica> replicas = new ArrayList<>();
   final List<String> endpoints = new ArrayList<>();
   int snapshotEntries = 16;
