@@ -8,6 +8,8 @@ const COLLECTION_TYPE = "application/json; candor=collection";
  * unchanged.
  */
 const MAX_FLOOR_AGE_MS = 1000;
+/** A member's value is a JSON string, in which each quote is escaped. */
+const MEMBER_KEY = /\{"key":"([^"]*)"/g;
 
 interface Floor {
   readonly versions: string;
@@ -25,6 +27,8 @@ export class VersionFloors {
   readonly #floorsByParent = new Map<string, Floor>();
   /** Those of the present keys that were read one segment below, which may also be rows. */
   readonly #readFloorsByParent = new Map<string, Floor>();
+  /** Those of the absent keys that were read one segment below a watched key, the oldest first. */
+  readonly #floorsByAbsentKey = new Map<string, Floor>();
 
   constructor(normalizedKeys: readonly string[]) {
     this.#watchedKeys = new Set(normalizedKeys);
@@ -33,8 +37,14 @@ export class VersionFloors {
   recordReads(entries: readonly Entry[]): void {
     for (const { key, version, isPresent } of entries) {
       this.#raiseFloor(this.#floorsByKey, key, version);
-      if (isPresent && this.#watchedKeys.has(getParent(key))) {
+      if (!this.#watchedKeys.has(getParent(key))) {
+        continue;
+      }
+      if (isPresent) {
         this.#raiseFloor(this.#readFloorsByParent, getParent(key), clearIndexes(version));
+      } else {
+        this.#removeExpiredAbsences();
+        mergeFloor(this.#floorsByAbsentKey, key, clearIndexes(version));
       }
     }
   }
@@ -61,18 +71,46 @@ export class VersionFloors {
     return (
       isBelow(collection, this.#floorsByParent.get(collection.key), nowMs) ||
       (isBelow(collection, this.#readFloorsByParent.get(collection.key), nowMs) &&
-        mayListStoredKeys(collection))
+        mayListStoredKeys(collection)) ||
+      this.#listsAbsentKey(collection, nowMs)
     );
+  }
+
+  /** An unchanged collection stays below the version of an absent key, so only its body can tell. */
+  #listsAbsentKey(collection: Entry, nowMs: number): boolean {
+    return (
+      [...this.#floorsByAbsentKey.values()].some((floor) => isBelow(collection, floor, nowMs)) &&
+      mayListStoredKeys(collection) &&
+      [...collection.getText().matchAll(MEMBER_KEY)].some(([, key = ""]) =>
+        isBelow(collection, this.#floorsByAbsentKey.get(key), nowMs),
+      )
+    );
+  }
+
+  #removeExpiredAbsences(): void {
+    const nowMs = performance.now();
+    for (const [key, floor] of this.#floorsByAbsentKey) {
+      if (nowMs - floor.recordedMs < MAX_FLOOR_AGE_MS) {
+        return;
+      }
+      this.#floorsByAbsentKey.delete(key);
+    }
   }
 
   #raiseFloor(floors: Map<string, Floor>, key: string, added: string): void {
     if (this.#watchedKeys.has(key)) {
-      const known = floors.get(key)?.versions ?? "";
-      const versions = mergeVersions(known, added);
-      if (versions !== known) {
-        floors.set(key, { versions, recordedMs: performance.now() });
-      }
+      mergeFloor(floors, key, added);
     }
+  }
+}
+
+/** A raised floor moves to the end of `floors`. */
+function mergeFloor(floors: Map<string, Floor>, key: string, added: string): void {
+  const known = floors.get(key)?.versions ?? "";
+  const versions = mergeVersions(known, added);
+  if (versions !== known) {
+    floors.delete(key);
+    floors.set(key, { versions, recordedMs: performance.now() });
   }
 }
 

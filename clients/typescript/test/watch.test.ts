@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { CandorClient, type Session, type Watch } from "../src/index.js";
-import { testExpectedFailure } from "./expected-failure.js";
 import { formatEntries, formatEvent, formatHeartbeat } from "./mock-node.js";
 
 /** A watch of /a and /b on scripted streams, with a fake clock. */
@@ -160,13 +159,13 @@ test("a read of a row skips no collection of rows", async (context) => {
   assert.ok(!(await isSkippedAfterRead(context, "/a/1", [{ id: 2 }])));
 });
 
-testExpectedFailure(
-  "a collection with a member that the session has read as absent is skipped",
-  "the version of an absent key can exceed that of an unchanged collection",
-  async (context) => {
-    assert.ok(await isSkippedAfterRead(context, "/a/absent", [{ key: "/a/absent" }]));
-  },
-);
+test("a collection with a member that the session has read as absent is skipped", async (context) => {
+  assert.ok(await isSkippedAfterRead(context, "/a/absent", [{ key: "/a/absent" }]));
+});
+
+test("a read of an absent key skips no collection without it", async (context) => {
+  assert.ok(!(await isSkippedAfterRead(context, "/a/absent", [{ key: "/a/member" }])));
+});
 
 test("a write below a key that is no collection skips no snapshot", async (context) => {
   const harness = new Harness(context);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class VersionFloors {
   private static final String COLLECTION_TYPE = "application/json; candor=collection";
 
-  private record Floor(VersionVector versions, long recordedNanos) {}
+  private static final long MAX_FLOOR_AGE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(WatchState.MAX_AGE_MILLIS);
+
+  /** A member's value is a JSON string, in which each quote is escaped. */
+  private static final Pattern MEMBER_KEY = Pattern.compile("\\{\"key\":\"([^\"]*)\"");
+
+  private record Floor(VersionVector versions, long recordedNanos) {
+    boolean isExpired(long nowNanos) {
+      return nowNanos - recordedNanos >= MAX_FLOOR_AGE_NANOS;
+    }
+  }
 
   private final Set<String> watchedKeys;
   private final Map<String, Floor> floorsByKey = new ConcurrentHashMap<>();
@@ -24,6 +35,11 @@ final class VersionFloors {
 
   /** Those of the present keys that were read one segment below, which may also be rows. */
   private final Map<String, Floor> readFloorsByParent = new ConcurrentHashMap<>();
+
+  /** Those of the absent keys that were read one segment below a watched key. */
+  private final Map<String, Floor> floorsByAbsentKey = new ConcurrentHashMap<>();
+
+  private volatile long pruneNanos = System.nanoTime();
 
   VersionFloors(Collection<String> normalizedKeys) {
     watchedKeys = Set.copyOf(normalizedKeys);
@@ -36,6 +52,13 @@ final class VersionFloors {
           readFloorsByParent,
           getParent(entry.key()),
           VersionVector.of(clearIndex(entry.version())));
+    } else if (watchedKeys.contains(getParent(entry.key()))) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - pruneNanos >= MAX_FLOOR_AGE_NANOS) {
+        pruneNanos = nowNanos;
+        floorsByAbsentKey.values().removeIf(floor -> floor.isExpired(nowNanos));
+      }
+      mergeFloor(floorsByAbsentKey, entry.key(), VersionVector.of(clearIndex(entry.version())));
     }
   }
 
@@ -62,7 +85,22 @@ final class VersionFloors {
   private boolean isBelowMember(Entry collection, long nowNanos) {
     return isBelow(collection, floorsByParent.get(collection.key()), nowNanos)
         || (isBelow(collection, readFloorsByParent.get(collection.key()), nowNanos)
-            && mayListStoredKeys(collection));
+            && mayListStoredKeys(collection))
+        || listsAbsentKey(collection, nowNanos);
+  }
+
+  /**
+   * An unchanged collection stays below the version of an absent key, so only its body can tell.
+   */
+  private boolean listsAbsentKey(Entry collection, long nowNanos) {
+    return floorsByAbsentKey.values().stream()
+            .anyMatch(floor -> isBelow(collection, floor, nowNanos))
+        && mayListStoredKeys(collection)
+        && MEMBER_KEY
+            .matcher(collection.getText())
+            .results()
+            .anyMatch(
+                member -> isBelow(collection, floorsByAbsentKey.get(member.group(1)), nowNanos));
   }
 
   /** A collection of rows can stay below a row, because of its {@code limit} or {@code columns}. */
@@ -81,14 +119,18 @@ final class VersionFloors {
 
   private void raiseFloor(Map<String, Floor> floors, String key, VersionVector versions) {
     if (watchedKeys.contains(key)) {
-      floors.merge(
-          key,
-          new Floor(versions, System.nanoTime()),
-          (known, added) -> {
-            VersionVector merged = known.versions.merge(versions);
-            return merged.equals(known.versions) ? known : new Floor(merged, added.recordedNanos);
-          });
+      mergeFloor(floors, key, versions);
     }
+  }
+
+  private static void mergeFloor(Map<String, Floor> floors, String key, VersionVector versions) {
+    floors.merge(
+        key,
+        new Floor(versions, System.nanoTime()),
+        (known, added) -> {
+          VersionVector merged = known.versions.merge(versions);
+          return merged.equals(known.versions) ? known : new Floor(merged, added.recordedNanos);
+        });
   }
 
   /**
@@ -97,9 +139,7 @@ final class VersionFloors {
    * members are unchanged.
    */
   private static boolean isBelow(Entry entry, @Nullable Floor floor, long nowNanos) {
-    if (floor == null
-        || nowNanos - floor.recordedNanos
-            >= TimeUnit.MILLISECONDS.toNanos(WatchState.MAX_AGE_MILLIS)) {
+    if (floor == null || floor.isExpired(nowNanos)) {
       return false;
     }
     Version minVersion = floor.versions.getVersion(entry.version().shard());

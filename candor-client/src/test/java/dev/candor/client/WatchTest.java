@@ -108,6 +108,31 @@ class WatchTest implements Watch.Listener {
   }
 
   @Test
+  void onlyAnOlderCollectionThatListsAKeyWhichWasReadAsAbsentIsSkipped() {
+    var floors = new VersionFloors(List.of("/a"));
+    long startNanos = System.nanoTime();
+    floors.recordRead(new Entry("/a/2", new Version(0, 3, 0), null, ""));
+
+    boolean isSkipped = floors.isBelowFloor(createCollection(2, "/a/2"));
+
+    // A session's version counts for 1 s.
+    assertThat(isSkipped || System.nanoTime() - startNanos > 1e9).isTrue();
+    assertThat(floors.isBelowFloor(createCollection(2, "/a/22"))).isFalse();
+    assertThat(floors.isBelowFloor(createCollection(3, "/a/2"))).isFalse();
+  }
+
+  private static Snapshot createCollection(long tick, String lastKey) {
+    String body = "[{\"key\":\"/a/1\"},{\"key\":\"%s\"}]".formatted(lastKey);
+    var entry =
+        new Entry(
+            "/a",
+            new Version(0, tick, 0),
+            body.getBytes(StandardCharsets.UTF_8),
+            "application/json; candor=collection");
+    return new Snapshot(List.of(entry), "");
+  }
+
+  @Test
   void readOfARowSkipsNoCollectionOfRows() throws Exception {
     HttpExchange exchange = openWatch();
     edge.addVersion(200, "0:3:0");
