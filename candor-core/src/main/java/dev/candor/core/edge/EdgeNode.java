@@ -6,6 +6,7 @@ import dev.candor.core.cache.EntryCache;
 import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.DeltaReceiver;
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.loop.LoopContext;
 import dev.candor.core.loop.LoopMessage;
@@ -178,6 +179,11 @@ public final class EdgeNode implements StateMachine {
   public EdgeStream detachStream() {
     isStreamDetached = true;
     return stream;
+  }
+
+  /** Lets {@code clock} notice from its peers' stamps that it has stood still. */
+  public void checkClock(LeaseClock clock) {
+    stream.checkClock(clock);
   }
 
   /** Returns the key IDs in all deltas that advanced a stream. Thread-safe. */

@@ -4,6 +4,7 @@ import dev.candor.core.broadcast.BroadcastSettings;
 import dev.candor.core.broadcast.BroadcastStatus;
 import dev.candor.core.broadcast.Disseminator;
 import dev.candor.core.causal.DeltaSink;
+import dev.candor.core.lease.LeaseClock;
 import dev.candor.core.lease.PeerClocks;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
@@ -120,6 +121,10 @@ public final class EdgeStream implements StateMachine {
   /** Starts the {@link RouteGossip}. Must precede the first message. */
   public void shareRoutes(Supplier<RuleSet> ownRules, Consumer<RouteVotes> listener) {
     routeGossip = new RouteGossip(Role.EDGE, network, ownRules, listener);
+  }
+
+  void checkClock(LeaseClock clock) {
+    clocks.setLowerBoundListener(clock::checkLowerBound);
   }
 
   public SummaryTree getSummaries() {

@@ -60,6 +60,20 @@ public final class LeaseClock {
   }
 
   /**
+   * Takes a time that a peer's clock proves to have passed. If this clock is behind it, both of its
+   * sources have stood still, as in a hypervisor's pause, and it advances as after a suspend.
+   */
+  public void checkLowerBound(long provenNanos) {
+    Offsets current = Objects.requireNonNull(offsets.get());
+    if (provenNanos - readNanos() > TOLERANCE_NANOS) {
+      // A failure means that another thread has just advanced the clock.
+      offsets.compareAndSet(
+          current,
+          new Offsets(current.wallNanos, current.resultNanos + JUMP_NANOS, current.uncountedNanos));
+    }
+  }
+
+  /**
    * Returns by how much the suspends and forward steps up to the last reading have exceeded their
    * jumps.
    */

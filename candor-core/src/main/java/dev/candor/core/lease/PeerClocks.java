@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +42,16 @@ public final class PeerClocks implements StateMachine {
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private long nextPingNanos = Stamps.NONE;
   private boolean hasWatchedLink;
+  private LongConsumer lowerBoundListener = _ -> {};
 
   public PeerClocks(Peer self, Network network) {
     this.bootId = self.bootId();
     this.network = network;
+  }
+
+  /** Passes each result of {@link #translate} on; see {@link LeaseClock#checkLowerBound}. */
+  public void setLowerBoundListener(LongConsumer listener) {
+    lowerBoundListener = listener;
   }
 
   /** Pings {@code address} for the next {@link #WATCH_NANOS}, at once if it was not watched. */
@@ -93,6 +100,7 @@ public final class PeerClocks implements StateMachine {
         localNanos = Math.max(localNanos, Stamps.translate(sample.pingNanos, offsetNanos));
       }
     }
+    lowerBoundListener.accept(localNanos);
     return localNanos;
   }
 

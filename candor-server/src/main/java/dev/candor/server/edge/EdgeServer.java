@@ -123,6 +123,7 @@ public final class EdgeServer implements ManagedNode {
     prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
     EdgeMetrics.registerSettings(context.metrics(), config.region(), this::getConfiguration);
+    node.checkClock(context.clock());
     edgeStream.shareRoutes(
         context.access()::getRuleSet,
         votes -> context.access().setRouteVotes(context.self().address(), votes));

@@ -86,6 +86,7 @@ public final class SimulatedEdge {
                         network,
                         host));
     node = machine.getNode();
+    node.checkClock(host.getLeaseClock());
     pages = node.enablePages(new LruPageCache(spec.cacheEntryCount()));
   }
 

@@ -48,14 +48,24 @@ class ClockFreezeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No local state shows a freeze of both clocks, so the lease continues",
-      withExceptions = AssertionError.class)
   void edgeRefusesAtOnceIfBothClocksStopped() {
     assertThat(readAfterFreeze(true, MILLISECOND)).isInstanceOf(ReadResult.Refused.class);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Neither local state nor a message shows the freeze, so the lease continues",
+      withExceptions = AssertionError.class)
+  void edgeRefusesAtOnceIfBothClocksStoppedAndNoMessageQueued() {
+    assertThat(readAfterFreeze(true, 0, MILLISECOND)).isInstanceOf(ReadResult.Refused.class);
+  }
+
   private ReadResult readAfterFreeze(boolean stopsWallClock, long delayNanos) {
+    return readAfterFreeze(stopsWallClock, 5 * SECOND, delayNanos);
+  }
+
+  /** Messages queue for the first {@code connectedNanos} of the freeze. */
+  private ReadResult readAfterFreeze(boolean stopsWallClock, long connectedNanos, long delayNanos) {
     cluster.startOrigins();
     cluster.startEdges();
     cluster.getScheduler().runFor(5 * SECOND);
@@ -67,12 +77,12 @@ class ClockFreezeTest {
     Host host = edge.getHost();
     host.suspendFor(FREEZE_NANOS);
     host.getHostClock().stepWallClock(stopsWallClock ? -FREEZE_NANOS : 0);
-    cluster.getScheduler().runFor(5 * SECOND);
+    cluster.getScheduler().runFor(connectedNanos);
     var cut =
         new LinkFault((from, to) -> from.equals(host) || to.equals(host), new LinkFault.Cut());
     cluster.getNetwork().injectFault(cut, 2 * FREEZE_NANOS);
     writeKey();
-    cluster.getScheduler().runFor(FREEZE_NANOS - 5 * SECOND + delayNanos);
+    cluster.getScheduler().runFor(FREEZE_NANOS - connectedNanos + delayNanos);
     return readKey(edge);
   }
 
