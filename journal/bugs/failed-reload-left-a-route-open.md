@@ -12,6 +12,6 @@ Found by three models that tested access control, installation and overload, and
 
 **Cost.** While a reload is pending, a page that it restricts gets 503, and a key whose route it removes 403. Each retry at an overloaded node can stop its idle HTTP threads for 2 s. A verified JWT takes about 100 B more for each claim.
 
-**Open.** Invalid YAML, or an invalid entry of `routes`, names no new state, so the old routes hold, with a Degraded status. So they do at a node that never gets the signal. From its own inputs, that node cannot tell "the operator closed a route and missed me" from "nothing changed"; and from its peers' hashes, not "I am behind" from "I am the first to open it". Obeying the stricter side would be safe in both, but needs the routes themselves on the mesh, and was not built. `PendingReloadIT.edgeWithoutASignalRefusesWhatItsNeighborHasClosed` shows it.
+**Without new routes.** Invalid YAML, an invalid entry of `routes`, or a missed signal names no new state. Such a node now [learns the restrictions from others](missed-reload-left-a-route-open.md).
 
 **Independent test.** A model that wrote none of the fix kept a reload pending at an origin and in a process with three edges. Keys, snapshots, cached pages and a collection with newly private members were refused, and watches, WebSockets and event streams ended. It found [two gaps](pending-reload-left-downloads-and-removed-pages.md).

@@ -32,15 +32,28 @@ Found by a model that ran the documented exceptions on real processes and wrote 
 
 `/pages/**` went from blue to green and back while `/reports/**` stayed on blue, and all 302 reads were hits of the first release. An edge now keeps a page only while the route of its own path has its upstream. The scan after a reload uses that reload's routes, even if the next has begun. `PageReloadIT.storedPageDoesNotReturnWithAnUpstreamThatAnotherRouteHasKept` failed before. Storing a page costs one more lookup of its route.
 
-## Open: a name that moves
+## A name that moves
 
-If the upstream's name moves to a new deployment, a render within 3 s, or while lookups fail, still goes to the former one. A purge that preceded that render does not end its page. `PageReloadIT.pageThatIsPurgedWhileLookupsFailIsNotServedAfterTheNameHasMoved` is expected to fail.
+Found by a model that ran the documented exceptions on real processes and wrote none of the code.
 
-Until its resolver gives the new address, an edge sees the same as in a run in which the name stays and the application has changed at the old address. It must render there in that run. So only the time after the discovery can be fixed. These designs were considered, and none was built:
+**Symptom.** A render within 3 s of a move of the upstream's name, or while lookups failed, went to the former deployment. A purge before that render did not end its page: 283 of 283 later reads were old.
+
+**Cause.** The page counted as later than the purge, but its address was from before it. The JDK's cache hid both the age of an answer and the failure of a lookup.
+
+**Fix.** A storable render waits for a lookup that began after it. If that fails or takes 1 s, it uses the last addresses, and its page lasts 1 s. Waiting renders share a lookup, and lookups begin at least 10 ms apart. An edge turns the JDK's cache off, so the mesh now uses `HostAddresses` too. Rotating addresses cost nothing, since no page is dropped.
+
+**Tests.** `UpstreamAddressTest.renderRightAfterAMoveUsesTheNewAddress`, and `PageReloadIT.pageThatIsPurgedWhileLookupsFailIsNotServedAfterTheNameHasMoved`, which was expected to fail, and now waits the 1 s before its last read. On real processes, 368 of 368 reads after a move were new, and 364 of 364 after failed lookups.
+
+**Cost.** With a host name, each stored render takes one lookup longer, and up to 10 ms or a further lookup more under load. A page that is rendered during a DNS outage is rendered again each second. An address in the URL costs nothing.
+
+**No fix.** Until the system's resolver gives the new address, an edge sees the same as in a run in which the name stays and the application has changed at the old address. It must store the page in that run. So a purge must follow the record's TTL.
+
+These designs were considered first:
 
 | Design | Problem |
 | --- | --- |
 | Drop the pages whose address has left the name | A name whose addresses rotate every few seconds would keep no page. |
 | Drop only those that no later lookup confirms | A confirmation takes 3 to 6 s with the JVM's cache, so the same holds for a rotation of 5 s. The JVM also hides failed lookups behind its last answer. |
 | Purge the path again when the address leaves | With rotation, each repeat causes the next, in all regions. |
-| Confirm only the pages that were rendered just after a requested purge | The most promising. A page without inputs or tags does not know its purge's version yet. |
+| Confirm only the pages that were rendered just after a requested purge | A page without inputs or tags does not know its purge's version yet. |
+| Confirm the address with a lookup during the render | It adds no latency, but a name that alternates between two answers would never confirm one. |

@@ -7,15 +7,17 @@ The project's own documents recorded this limit. A model that wrote none of the 
 **Fixed: it lasted longer than a lease.** Deltas that queued in the edge's socket during the freeze were translated with clock samples from before it. Their stamps
 lay up to 2.5 s in the edge's future. A stamp is now never later than its receipt. `ClockFreezeTest.deltasThatQueuedDuringAFreezeYieldAtMostOneLease` failed before. It costs nothing.
 
+**Narrowed: those deltas now end the lease.** A translated stamp is a lower bound of the local time, so one that lies over 8 ms ahead proves that the clock stood still. `LeaseClock` then jumps as after a suspend. It compares with a new reading, because the time of a batch can precede a message. `ClockFreezeTest.edgeRefusesAtOnceIfBothClocksStopped` was expected to fail, and passes. It costs one reading of the clock for each frame. Only the simulator has shown it.
+A lead of over 3 s is not used: a peer's own jump looks the same, and each step of a wall clock would then spread down the tree.
+
 **Why the rest has no fix.** `LeaseClock` notices a suspension by either clock. If neither has moved, and a read is the first message to arrive, the edge's state and
 input equal those of a run without the freeze, in which it serves the hit. Whatever refuses in one run refuses in the other.
 
 | Alternative | Why not |
 | --- | --- |
 | Each read waits for the origin's answer to a later question | It needs no clock, but every hit costs a round trip to the origin |
-| A peer's message that shows a lead of its clock expires every stamp | It shortens the time at a connected edge, whose stream ends it anyway. A read can arrive first, and a cut-off edge gets no message |
 | A clock outside the guest, such as a PTP device | Only some hypervisors have one, and each hit would need a call into it |
 
 A client that needs a certain write can send it in `Candor-After`, which no clock affects.
 
-The remaining lease is an [assumption](../../docs/promises.md#assumptions). A simulated freeze showed it at `d1d01d8`.
+The remaining lease is an [assumption](../../docs/promises.md#assumptions). `ClockFreezeTest.edgeRefusesAtOnceIfBothClocksStoppedAndNoMessageQueued` is expected to fail.

@@ -14,6 +14,6 @@ Hosts are not compared, because they change in failovers, and only origins are r
 
 **Cost.** A label has 4 more bytes. An edge whose file has another database name, or an outdated entry in `system_identifiers`, is treated like one without `postgres.tables`: it refuses public collections of that shard's private rows.
 
-**Not covered.** An edge whose own file omits the `system_identifiers` of a move cannot tell that from a failover, and serves the table that it lists.
+**An edge whose file omits the `system_identifiers` of a move** cannot tell that from a failover by itself. It now [takes the origins' entries](missed-reload-left-a-route-open.md).
 
-**Independent test.** A model that wrote none of the fix ran two shards with different databases, and two edges, one without `postgres` settings. Private rows were served after a leader's kill, a move to another system that only the origins were told of, and the removal of its entry. The route then opened. An edge that omits `system_identifiers` did serve the former private row anonymously, while one with the entry refused it. That is now a known issue, and `BodyPolicyTest.tableOfAnUnnamedSystemOpensNoRow` is expected to fail.
+**Independent test.** A model that wrote none of the fix ran two shards with different databases, and two edges, one without `postgres` settings. Private rows were served after a leader's kill, a move to another system that only the origins were told of, and the removal of its entry. The route then opened. An edge that omits `system_identifiers` did serve the former private row anonymously, while one with the entry refused it.

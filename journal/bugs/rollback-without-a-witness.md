@@ -28,12 +28,16 @@ A replicated shard is in the same position if most of its hosts reboot on old di
 
 This is an [assumption](../../docs/promises.md#assumptions). A test showed it at `d1d01d8`.
 
-## A replica restored with its memory: no fix
+## A replica restored with its memory: narrowed
 
 **Symptom.** A replica's virtual machine returns to a snapshot, and has forgotten entries and votes. With a partition, an acknowledged write can be lost.
 
 **Why.** Its memory and disk are those of a replica that was paused at the snapshot. Let A and B acknowledge a write, A be cut off, and B be restored. B and C then see just what they would if B had been paused and the write never acknowledged, where they must elect a leader to stay available.
 
-**What could narrow it.** A replica could treat a change of the hypervisor's generation ID, where there is one, as an old disk. Quorums that overlap in two replicas would survive one restore, but with 3 replicas then tolerate no failure.
+**Narrowed.** A restored machine's wall clock gains on its monotonic one once it is set. After a gain of a minute, a running replica gives no vote and follows no leader, and restarts its Raft server without its memory, as after a reboot. `LongSuspendTest` shows that two such replicas wait for the third, and that 30 s need none. No machine was restored for it.
+The cost is that of a reboot, also for a suspend or a forward step of that length: with another of three replicas down, the shard stops until it returns.
+A restore stays unnoticed if the replica votes before the clock is set, if both clocks advance, or if its process was not running in the snapshot.
+
+**Not built.** A change of the hypervisor's generation ID could count too, but this machine has no such device to test with. Quorums that overlap in two replicas would survive one restore, but with 3 replicas then tolerate no failure.
 
 The promises therefore assume that no machine is restored with its memory. A test that did so with a replica's directory and tmpfs file lost the write every time.

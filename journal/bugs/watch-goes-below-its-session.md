@@ -26,4 +26,6 @@ The tester is a model that wrote none of the change, and used real processes. Wi
 
 **Found and fixed.** Only writes of a member counted for its collection. After a read of a member, 9 of 426 snapshots of the collection had an older one; now 0 of 462. Both clients now count the read of a present member, if the body lists stored keys or is empty. Tests: `WatchTest.collectionBelowAMemberThatTheSessionHasReadIsSkipped` and `watch.test.ts`.
 
-**Still open.** A collection of rows can stay below one of its rows, through `limit` or `columns`, and any collection below the version of an absent key. Counting those reads would keep a right watch stale for as long as they go on. An absent member needs a comparison with the body for each key, which was not built; `watch.test.ts` has the expected failure. A read of a collection does not count for a watch of its member.
+**An absent member.** An unchanged collection stays below the version of an absent key, so counting that read would keep a right watch stale. Both clients now keep each absent member's version for 1 s, and skip an older collection only if its body lists that key. Tests: `WatchTest.onlyAnOlderCollectionThatListsAKeyWhichWasReadAsAbsentIsSkipped`, and the former expected failure in `watch.test.ts`. It costs one scan of such a body.
+
+**Still open.** A collection of rows can stay below one of its rows, through `limit` or `columns`, and its body names no keys. Counting those reads would keep a right watch stale for as long as they go on. A read of a collection does not count for a watch of its member.

@@ -30,6 +30,8 @@ A request beside the stream does not provide it, because a load balancer may cho
 
 Each renewal also took a new connection, which for 10,000 watchers would be 3,300 a second. We did not keep it. The wrong answer needs the fast clock together with a delay, and its error is at most that delay, since no heartbeat arrives before its `sent_at_ms`.
 
+A nonce that a heartbeat echoes would give that round trip without a new stream, but must travel on the stream's own connection to reach its edge. Browsers and Node.js offer that only as a WebSocket, a second transport for the edge and all three clients. It was not built.
+
 **Slewing.** An oscillator is rarely 0.1% off, but NTP slews the monotonic clock by up to 8.3%. The count is therefore on `CLOCK_MONOTONIC_RAW`, which has the same number on Linux and macOS; only Linux was run. A slowed clock also understated the age of a stamp, so the age is divided by 0.917. `WatchClockIT` runs an edge under libfaketime at 8% fast, and failed before. It stands in for NTP, whose slew would reach the whole machine.
 A reading takes about 40 ns in place of 27. The first takes 95 ms, so an edge makes it at its start. A lease that is 300 ms old leaves a client 27 ms less. 52 lines were added and 6 removed.
 
