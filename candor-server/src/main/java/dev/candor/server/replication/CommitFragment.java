@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * entry, so a large commit takes several, and is applied with the last.
  *
  * @param term the term whose state the commit was built on
+ * @param data a range of an array; its position must not be changed
  */
 record CommitFragment(
     long term,
@@ -26,7 +27,7 @@ record CommitFragment(
     boolean isLast,
     boolean changesKeys,
     int mutationCount,
-    ByteString data) {
+    ByteBuffer data) {
   static final int MAX_DATA_BYTES = 2 << 20;
   private static final int HEADER_BYTES = Long.BYTES + 2 + Integer.BYTES;
   private static final int FIRST_FLAG = 1;
@@ -42,13 +43,13 @@ record CommitFragment(
   /** Returns an entry that may come between the fragments of a commit. */
   static CommitFragment fromReplicaSet(ReplicaSet set) {
     return new CommitFragment(
-        set.term(), true, true, true, REPLICA_SET_COUNT, ByteString.copyFrom(set.toByteArray()));
+        set.term(), true, true, true, REPLICA_SET_COUNT, ByteBuffer.wrap(set.toByteArray()));
   }
 
   /** Returns the set that this entry holds in place of mutations, or null. */
   @Nullable ReplicaSet findReplicaSet() {
     return mutationCount == REPLICA_SET_COUNT
-        ? ReplicaSet.decode(new WireReader(data.toByteArray()))
+        ? ReplicaSet.decode(new WireReader(data.array(), getDataOffset(), data.remaining()))
         : null;
   }
 
@@ -60,18 +61,18 @@ record CommitFragment(
   }
 
   static List<CommitFragment> split(long term, Mutations mutations) {
-    ByteString data = UnsafeByteOperations.unsafeWrap(mutations.getEncoded());
+    ByteBuffer data = mutations.getEncoded();
     List<CommitFragment> fragments = new ArrayList<>();
-    for (int start = 0; start < data.size(); start += MAX_DATA_BYTES) {
-      int end = Math.min(data.size(), start + MAX_DATA_BYTES);
+    for (int start = 0; start < data.remaining(); start += MAX_DATA_BYTES) {
+      int end = Math.min(data.remaining(), start + MAX_DATA_BYTES);
       fragments.add(
           new CommitFragment(
               term,
               start == 0,
-              end == data.size(),
+              end == data.remaining(),
               mutations.changesKeys(),
               mutations.getCount(),
-              data.substring(start, end)));
+              data.slice(start, end - start)));
     }
     return fragments;
   }
@@ -91,10 +92,9 @@ record CommitFragment(
       return null;
     }
     int flags = header.get();
-    ByteString data = encoded.substring(HEADER_BYTES);
-    if ((flags & COMPRESSED_FLAG) != 0) {
-      data = UnsafeByteOperations.unsafeWrap(Zstd.decompress(data.toByteArray()));
-    }
+    byte[] body = encoded.substring(HEADER_BYTES).toByteArray();
+    ByteBuffer data =
+        ByteBuffer.wrap((flags & COMPRESSED_FLAG) == 0 ? body : Zstd.decompress(body));
     return new CommitFragment(
         term,
         (flags & FIRST_FLAG) != 0,
@@ -111,10 +111,10 @@ record CommitFragment(
   }
 
   ByteString encode() {
-    boolean isCompressed = data.size() >= MIN_COMPRESSED_BYTES;
-    byte[] body = isCompressed ? Zstd.compress(data.toByteArray(), 1) : data.toByteArray();
-    return UnsafeByteOperations.unsafeWrap(
-        ByteBuffer.allocate(HEADER_BYTES + body.length)
+    boolean isCompressed = data.remaining() >= MIN_COMPRESSED_BYTES;
+    int maxBodyBytes = isCompressed ? (int) Zstd.compressBound(data.remaining()) : data.remaining();
+    ByteBuffer encoded =
+        ByteBuffer.allocate(HEADER_BYTES + maxBodyBytes)
             .putLong(term)
             .put(
                 (byte)
@@ -122,8 +122,35 @@ record CommitFragment(
                         | (isCompressed ? COMPRESSED_FLAG : 0)
                         | (changesKeys ? CHANGES_KEYS_FLAG : 0)))
             .put((byte) (isLast ? 1 : 0))
-            .putInt(mutationCount)
-            .put(body)
-            .array());
+            .putInt(mutationCount);
+    if (!isCompressed) {
+      return UnsafeByteOperations.unsafeWrap(encoded.put(data.duplicate()).array());
+    }
+    long bodyBytes =
+        Zstd.compressByteArray(
+            encoded.array(),
+            HEADER_BYTES,
+            maxBodyBytes,
+            data.array(),
+            getDataOffset(),
+            data.remaining(),
+            1);
+    // The log's cache counts only an entry's length, so the unused part of the array must not stay.
+    return ByteString.copyFrom(encoded.array(), 0, HEADER_BYTES + (int) bodyBytes);
+  }
+
+  /** Returns the data of consecutive fragments, which is a copy unless there is only one. */
+  static ByteBuffer joinData(List<CommitFragment> fragments) {
+    if (fragments.size() == 1) {
+      return fragments.getFirst().data;
+    }
+    ByteBuffer joined =
+        ByteBuffer.allocate(fragments.stream().mapToInt(part -> part.data.remaining()).sum());
+    fragments.forEach(part -> joined.put(part.data.duplicate()));
+    return joined.flip();
+  }
+
+  private int getDataOffset() {
+    return data.arrayOffset() + data.position();
   }
 }

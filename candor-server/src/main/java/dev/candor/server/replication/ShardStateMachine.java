@@ -24,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -44,7 +45,6 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +85,7 @@ final class ShardStateMachine extends BaseStateMachine
       new StandbyKeyIndex(
           new SecureRandom()::nextLong, ProcessHeap.getSize(1).getShareBytes(HeapShare.KEY_INDEX));
   private final FlushSchedule schedule;
-  private ByteString pendingData = ByteString.EMPTY;
+  private final List<CommitFragment> pendingFragments = new ArrayList<>();
   private volatile @Nullable SnapshotDirectory snapshots;
   private volatile @Nullable RocksStore store;
   private volatile @Nullable IOException failure;
@@ -161,7 +161,7 @@ final class ShardStateMachine extends BaseStateMachine
       store = openStore();
     }
     saveStoredBranches();
-    pendingData = ByteString.EMPTY;
+    pendingFragments.clear();
     var _ = standbyIndex.takeIndex();
     setLastAppliedTermIndex(Objects.requireNonNull(getLatestSnapshot()).getTermIndex());
     snapshotIndex = getLastAppliedTermIndex().getIndex();
@@ -191,7 +191,7 @@ final class ShardStateMachine extends BaseStateMachine
     } else if (fragment != null) {
       applyFragment(fragment, TermIndex.valueOf(entry));
     }
-    schedule.recordCommit(fragment == null ? 0 : fragment.data().size(), System.nanoTime());
+    schedule.recordCommit(fragment == null ? 0 : fragment.data().remaining(), System.nanoTime());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     if (proposal != null) {
       proposal.applied.complete(true);
@@ -396,14 +396,17 @@ final class ShardStateMachine extends BaseStateMachine
   }
 
   private void applyFragment(CommitFragment fragment, TermIndex position) {
-    pendingData = fragment.isFirst() ? fragment.data() : pendingData.concat(fragment.data());
+    if (fragment.isFirst()) {
+      pendingFragments.clear();
+    }
+    pendingFragments.add(fragment);
     if (!fragment.isLast()) {
       return;
     }
-    byte[] mutations = pendingData.toByteArray();
-    pendingData = ByteString.EMPTY;
+    ByteBuffer mutations = CommitFragment.joinData(pendingFragments);
+    pendingFragments.clear();
     try {
-      getStore().write(ByteBuffer.wrap(mutations), encodePosition(position));
+      getStore().write(mutations, encodePosition(position));
       // Only the first commit of a term can add a branch; see BranchCommitter.
       if (position.getTerm() != lastCommitTerm) {
         lastCommitTerm = position.getTerm();
@@ -414,7 +417,7 @@ final class ShardStateMachine extends BaseStateMachine
           !division.getInfo().isLeader()
               && division.getRaftLog().getNextIndex() - position.getIndex() < MAX_STANDBY_LAG;
       try (StoreSnapshot view = isStandby ? getStore().openSnapshot() : null) {
-        standbyIndex.applyCommit(ByteBuffer.wrap(mutations), view);
+        standbyIndex.applyCommit(mutations, view);
       }
     } catch (IOException | UncheckedIOException e) {
       IOException cause = new IOException(e.getMessage(), e);

@@ -3,6 +3,7 @@ package dev.candor.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.server.store.ShardStore;
+import java.nio.ByteBuffer;
 import java.util.List;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -22,7 +23,7 @@ class ReplicationCodecTest {
       @ForAll int count,
       @ForAll byte[] data) {
     CommitFragment fragment =
-        new CommitFragment(term, isFirst, isLast, count % 2 == 0, count, ByteString.copyFrom(data));
+        new CommitFragment(term, isFirst, isLast, count % 2 == 0, count, ByteBuffer.wrap(data));
     LogEntryProto.Builder entry =
         LogEntryProto.newBuilder()
             .setStateMachineLogEntry(
@@ -34,8 +35,7 @@ class ReplicationCodecTest {
 
   @Example
   void largeFragmentIsCompressed() {
-    var fragment =
-        new CommitFragment(3, true, false, true, 7, ByteString.copyFrom(new byte[1 << 20]));
+    var fragment = new CommitFragment(3, true, false, true, 7, ByteBuffer.wrap(new byte[1 << 20]));
     ByteString encoded = fragment.encode();
     LogEntryProto entry =
         LogEntryProto.newBuilder()
