@@ -243,26 +243,15 @@ final class RocksDatabase implements AutoCloseable {
     try (EnvOptions environment = new EnvOptions().setBytesPerSync(BYTES_PER_SYNC);
         SstFileWriter writer = new SstFileWriter(environment, options)) {
       writer.open(table.toString());
+      TableWriter entryWriter = new TableWriter(buffer, writer);
       for (int tableIndex = 0; tableIndex < SortedKeys.TABLE_COUNT; tableIndex++) {
-        IntBuffer firstEntries = buffer.getSortedKeys().sortFrozenTable(tableIndex);
-        for (int start = 0; start < firstEntries.capacity(); start += WriteBuffer.PREFETCH_COUNT) {
-          int end = Math.min(firstEntries.capacity(), start + WriteBuffer.PREFETCH_COUNT);
-          for (int entry : buffer.prefetchNewest(firstEntries, start, end)) {
-            writeEntry(buffer, entry, writer);
-          }
+        IntBuffer firstEntries = buffer.getSortedKeys().sortFrozenTable(tableIndex).duplicate();
+        while (firstEntries.hasRemaining()) {
+          requireOpen();
+          entryWriter.writeGroup(firstEntries);
         }
       }
       writer.finish();
-    }
-  }
-
-  private void writeEntry(WriteBuffer buffer, int entry, SstFileWriter writer)
-      throws RocksDBException {
-    requireOpen();
-    if (buffer.isDelete(entry)) {
-      writer.delete(buffer.copyKey(entry));
-    } else {
-      writer.put(buffer.sliceKey(entry), buffer.sliceValue(entry));
     }
   }
 

@@ -10,7 +10,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class WriteBuffer implements AutoCloseable {
   /** As many independent loads as a processor overlaps, and few enough to stay in its cache. */
   static final int PREFETCH_COUNT = 32;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  static final int CACHE_LINE_BYTES = 64;
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int PAGE_BITS = 12;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
@@ -48,11 +47,11 @@ final class WriteBuffer implements AutoCloseable {
 
   // The byte offsets of an entry's fields. Those of a key and a value are within the chunk, and a
   // delete has no value length.
-  private static final int CHUNK_INDEX = 0;
-  private static final int KEY_OFFSET = 4;
-  private static final int KEY_LENGTH = 8;
-  private static final int VALUE_OFFSET = 12;
-  private static final int VALUE_LENGTH = 16;
+  static final int CHUNK_INDEX = 0;
+  static final int KEY_OFFSET = 4;
+  static final int KEY_LENGTH = 8;
+  static final int VALUE_OFFSET = 12;
+  static final int VALUE_LENGTH = 16;
   private static final int PREVIOUS = 20;
   private static final int NEWEST = 24;
   private static final int TABLE_INDEX = 28;
@@ -171,31 +170,20 @@ final class WriteBuffer implements AutoCloseable {
     return entry;
   }
 
-  /**
-   * In a frozen buffer, returns the newest entries of {@code firstEntries} in {@code [start, end)},
-   * and loads their first bytes into the processor's cache. Each loop's loads are independent, so
-   * they overlap.
-   */
-  int[] prefetchNewest(IntBuffer firstEntries, int start, int end) {
-    int[] entries = new int[end - start];
-    for (int index = 0; index < entries.length; index++) {
-      entries[index] = getField(firstEntries.get(start + index), NEWEST);
+  /** In a frozen buffer, replaces each first entry in {@code entries[0, count)} by the newest. */
+  void findNewest(int[] entries, int count) {
+    for (int index = 0; index < count; index++) {
+      entries[index] = getField(entries[index], NEWEST);
     }
-    long sum = 0;
-    for (int entry : entries) {
-      sum += getField(entry, KEY_OFFSET);
-    }
-    for (int entry : entries) {
-      ByteBuffer chunk = getChunk(entry);
-      int keyOffset = getField(entry, KEY_OFFSET);
-      int lastOffset =
-          getField(entry, VALUE_OFFSET) + Math.max(0, getField(entry, VALUE_LENGTH)) - 1;
-      for (int line = 0; line < 4; line++) {
-        sum += chunk.get(Math.min(keyOffset + line * CACHE_LINE_BYTES, lastOffset));
-      }
-    }
-    prefetchedSum = sum;
-    return entries;
+  }
+
+  /** Returns a direct buffer for each chunk, which is valid until {@link #close}. */
+  ByteBuffer[] duplicateChunks() {
+    return Arrays.stream(chunks).map(ByteBuffer::duplicate).toArray(ByteBuffer[]::new);
+  }
+
+  int getField(int entry, int field) {
+    return getPage(entry).getInt(getBase(entry) + field);
   }
 
   boolean isFirstEntry(int entry) {
@@ -217,16 +205,6 @@ final class WriteBuffer implements AutoCloseable {
   /** Returns null for a delete. */
   byte @Nullable [] copyValue(int entry) {
     return isDelete(entry) ? null : copyBytes(entry, VALUE_OFFSET, VALUE_LENGTH);
-  }
-
-  /** Returns a direct buffer that is valid until {@link #close}. */
-  ByteBuffer sliceKey(int entry) {
-    return getChunk(entry).slice(getField(entry, KEY_OFFSET), getField(entry, KEY_LENGTH));
-  }
-
-  /** Like {@link #sliceKey}, for the value of a put. */
-  ByteBuffer sliceValue(int entry) {
-    return getChunk(entry).slice(getField(entry, VALUE_OFFSET), getField(entry, VALUE_LENGTH));
   }
 
   /**
@@ -364,10 +342,6 @@ final class WriteBuffer implements AutoCloseable {
 
   private ByteBuffer getChunk(int entry) {
     return chunks[getField(entry, CHUNK_INDEX)];
-  }
-
-  private int getField(int entry, int field) {
-    return getPage(entry).getInt(getBase(entry) + field);
   }
 
   private ByteBuffer getPage(int entry) {
