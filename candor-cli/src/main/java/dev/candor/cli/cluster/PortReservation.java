@@ -2,22 +2,29 @@ package dev.candor.cli.cluster;
 
 import dev.candor.cli.support.CommandException;
 import dev.candor.server.config.Ports;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive loopback ports that stay free for a cluster, even while a node is down.
  *
  * <p>They lie below the default ephemeral ranges of Linux, macOS and Windows, so no outgoing
- * connection takes one. Launchers exclude each other by holding the UDP port that has the number of
- * each node's HTTP port, which the kernel releases however the launcher ends.
+ * connection takes one. On a Linux host with a wider range, the ports inside it stay bound.
+ * Launchers exclude each other by holding the UDP port that has the number of each node's HTTP
+ * port, which the kernel releases however the launcher ends.
  */
 public final class PortReservation implements AutoCloseable {
   static final String HOST = "127.0.0.1";
@@ -26,8 +33,11 @@ public final class PortReservation implements AutoCloseable {
   private static final int SLOT_COUNT = (32_768 - MIN_PORT) / Ports.PORTS_PER_NODE;
   private static final int MAX_ATTEMPTS = 200;
 
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+
   private final int firstPort;
-  private final List<DatagramSocket> locks = new ArrayList<>();
+  private final List<Closeable> locks = new ArrayList<>();
 
   private PortReservation(int firstPort) {
     this.firstPort = firstPort;
@@ -49,9 +59,10 @@ public final class PortReservation implements AutoCloseable {
   public static @Nullable PortReservation tryReserve(int firstPort, int nodeCount)
       throws IOException {
     PortReservation reservation = new PortReservation(firstPort);
+    int firstEphemeralPort = readFirstEphemeralPort();
     try {
       for (int node = 0; node < nodeCount; node++) {
-        reservation.lockPorts(reservation.getMeshPort(node));
+        reservation.lockPorts(reservation.getMeshPort(node), firstEphemeralPort);
       }
       return reservation;
     } catch (BindException _) {
@@ -66,15 +77,28 @@ public final class PortReservation implements AutoCloseable {
 
   @Override
   public void close() {
-    locks.forEach(DatagramSocket::close);
+    CloseHelper.quietCloseAll(locks);
   }
 
-  private void lockPorts(int meshPort) throws IOException {
+  private static int readFirstEphemeralPort() throws IOException {
+    return Files.exists(EPHEMERAL_RANGE_FILE)
+        ? Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s", 2)[0])
+        : Integer.MAX_VALUE;
+  }
+
+  private void lockPorts(int meshPort, int firstEphemeralPort) throws IOException {
     InetAddress host = InetAddress.ofLiteral(HOST);
     locks.add(new DatagramSocket(meshPort + Ports.HTTP_OFFSET, host));
     new DatagramSocket(meshPort, host).close();
     for (int offset = 0; offset < Ports.PORTS_PER_NODE; offset++) {
       new ServerSocket(meshPort + offset, 1, host).close();
+      if (meshPort + offset >= firstEphemeralPort) {
+        // On Linux, a node can listen beside a bound socket if both have SO_REUSEADDR.
+        Socket socket = new Socket();
+        locks.add(socket);
+        socket.setReuseAddress(true);
+        socket.bind(new InetSocketAddress(host, meshPort + offset));
+      }
     }
   }
 }
