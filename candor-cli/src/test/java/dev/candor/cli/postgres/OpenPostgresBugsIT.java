@@ -148,10 +148,6 @@ class OpenPostgresBugsIT {
 
   /** Each table costs about 25 round trips, so the checks need about a minute. */
   @Test
-  @ExpectedToFail(
-      value =
-          "The stream gets no status while its tables are checked, so the server ends it after 30 s",
-      withExceptions = AssertionError.class)
   void slowReconnectEnds(@TempDir Path directory) throws Exception {
     TestDatabase distant = server.createDatabase("distant");
     List<String> tables = IntStream.range(0, 60).mapToObj(index -> "t" + index).toList();

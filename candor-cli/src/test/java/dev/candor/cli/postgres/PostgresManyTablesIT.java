@@ -43,8 +43,25 @@ class PostgresManyTablesIT {
         }
         assertThat(countCatalogQueries(server)).isEqualTo(queryCount);
         assertThat(cluster.getCounter("table_copies")).isZero();
+
+        checkTruncateOfAllTables(server, database, cluster);
       }
     }
+  }
+
+  /** A full check of each table would delay the fences. One that has changed otherwise needs it. */
+  private static void checkTruncateOfAllTables(
+      PostgresServer server, TestDatabase database, PostgresCluster cluster) throws Exception {
+    long checkCount = countQueries(server, "has_column_privilege");
+    database.execute(
+        "ALTER TABLE t1 ENABLE ROW LEVEL SECURITY; ALTER TABLE t2 ADD note text; TRUNCATE "
+            + formatForEachTable("t%d", ",")
+            + "; INSERT INTO t2 VALUES (1, 'new', 'a')");
+
+    cluster.awaitBody("/t2/1", "{\"id\":1,\"value\":\"new\",\"note\":\"a\"}");
+    assertThat(cluster.readKey("/t0/1").statusCode()).isEqualTo(404);
+    assertThat(countQueries(server, "has_column_privilege") - checkCount)
+        .isBetween(2L, TABLE_COUNT / 2L);
   }
 
   private static void insertRow(TestDatabase database, PostgresCluster cluster, int id)
@@ -61,8 +78,12 @@ class PostgresManyTablesIT {
   }
 
   private static long countCatalogQueries(PostgresServer server) throws IOException {
+    return countQueries(server, "pg_attribute");
+  }
+
+  private static long countQueries(PostgresServer server, String text) throws IOException {
     return Files.readAllLines(server.getDataDirectory().resolveSibling("server.log")).stream()
-        .filter(line -> line.contains("pg_attribute"))
+        .filter(line -> line.contains(text))
         .count();
   }
 }

@@ -3,6 +3,7 @@ package dev.candor.server.postgres;
 import dev.candor.core.origin.Truncation;
 import dev.candor.server.config.KeyTemplate;
 import dev.candor.server.config.PostgresConfig;
+import dev.candor.server.postgres.catalog.Catalog;
 import dev.candor.server.postgres.catalog.CatalogProbe;
 import dev.candor.server.postgres.catalog.DdlMessage;
 import dev.candor.server.postgres.catalog.DdlTrigger;
@@ -134,10 +135,39 @@ final class FollowedTable {
     }
   }
 
-  /** Reads the table's definition again if {@code hash}, from a {@link CatalogProbe}, is new. */
-  void checkHash(String hash, TransactionBuffer transaction) throws SQLException {
-    if (hash.isEmpty() || !hash.equals(catalogHash)) {
+  /**
+   * Returns whether {@code hash}, from a {@link CatalogProbe}, is new, and then reads the table's
+   * definition again.
+   */
+  boolean checkHash(String hash, TransactionBuffer transaction) throws SQLException {
+    boolean isNew = hash.isEmpty() || !hash.equals(catalogHash);
+    if (isNew) {
       resumeTable(getMapper().getSignature(), transaction);
+    }
+    return isNew;
+  }
+
+  /** Returns whether {@code hash} may result from a TRUNCATE alone. */
+  boolean mayBeRewritten(String hash) {
+    return CatalogProbe.differOnlyInFiles(hash, catalogHash);
+  }
+
+  /**
+   * Spares {@link #checkHash} its two dozen queries if only the table's files are new. {@code hash}
+   * and {@code trigger} must be from the connection's open snapshot.
+   */
+  void inspectFiles(String hash, DdlTrigger trigger) throws SQLException {
+    TableSchema previous = getMapper().getTable();
+    if (!mayBeRewritten(hash) || !trigger.equals(previous.trigger())) {
+      return;
+    }
+    TableSchema table = previous.findRewritten(Catalog.readRelations(publication, mapping));
+    try {
+      if (table != null) {
+        adoptDefinition(table, hash, getMapper().getSignature());
+      }
+    } catch (SourceException.CopyRequired _) {
+      // Nothing has changed, so checkHash finds the same difference, and withholds the table.
     }
   }
 
@@ -455,33 +485,37 @@ final class FollowedTable {
     try {
       publication.requireAllOperations();
       TableSchema table = new TableCheck(publication, mapping).requireSchema();
-      catalogHash = CatalogProbe.queryState(publication, List.of(table)).hashes().getFirst();
-      UnconfirmedDdl ddl = Objects.requireNonNullElseGet(unconfirmed, UnconfirmedDdl::new);
-      TableSchema previous = mapper == null ? null : mapper.getTable();
-      List<TableSchema.Relation> added;
-      if (previous != null
-          && table.trigger().isInstalled()
-          && table.trigger().equals(previous.trigger())) {
-        // The trigger's messages decide whether the new partitions and files change a row.
-        requireSameRows(old, table.withFilesOf(previous));
-        added = table.listPartitionsNotIn(previous);
-        added.forEach(ddl::expectMessage);
-        table.listRewrittenSince(previous).forEach(ddl::expectMessage);
-      } else {
-        requireSameRows(old, table);
-        added = table.listPartitionsAbove(old.confirmed().maxPartitionOid());
-        table.listPartitionsAbove(old.partitions().maxOid()).forEach(ddl::expectMessage);
-      }
-      added.forEach(ddl::addPartition);
-      ddl.recordPrevious(previous);
-      unconfirmed = ddl;
-      setMapper(
-          table, context.createSignature(table).withConfirmed(old.confirmed().without(added)));
-      listener.onChange(true);
-      inspectionNanos = context.clock().getAsLong();
+      adoptDefinition(
+          table, CatalogProbe.queryState(publication, List.of(table)).hashes().getFirst(), old);
     } finally {
       connection.execute("ROLLBACK");
     }
+  }
+
+  private void adoptDefinition(TableSchema table, String hash, TableSignature old) {
+    UnconfirmedDdl ddl = Objects.requireNonNullElseGet(unconfirmed, UnconfirmedDdl::new);
+    TableSchema previous = mapper == null ? null : mapper.getTable();
+    List<TableSchema.Relation> added;
+    if (previous != null
+        && table.trigger().isInstalled()
+        && table.trigger().equals(previous.trigger())) {
+      // The trigger's messages decide whether the new partitions and files change a row.
+      requireSameRows(old, table.withFilesOf(previous));
+      added = table.listPartitionsNotIn(previous);
+      added.forEach(ddl::expectMessage);
+      table.listRewrittenSince(previous).forEach(ddl::expectMessage);
+    } else {
+      requireSameRows(old, table);
+      added = table.listPartitionsAbove(old.confirmed().maxPartitionOid());
+      table.listPartitionsAbove(old.partitions().maxOid()).forEach(ddl::expectMessage);
+    }
+    added.forEach(ddl::addPartition);
+    ddl.recordPrevious(previous);
+    unconfirmed = ddl;
+    setMapper(table, context.createSignature(table).withConfirmed(old.confirmed().without(added)));
+    listener.onChange(true);
+    inspectionNanos = context.clock().getAsLong();
+    catalogHash = hash;
   }
 
   private void requireSameRows(TableSignature old, TableSchema table) {

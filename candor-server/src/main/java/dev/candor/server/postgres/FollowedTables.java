@@ -12,6 +12,7 @@ import dev.candor.server.postgres.catalog.TableSchema;
 import dev.candor.server.postgres.catalog.TableSignature;
 import dev.candor.server.postgres.rows.ChangeMapper;
 import dev.candor.server.postgres.sql.SourceException;
+import dev.candor.server.postgres.sql.SqlConnection;
 import dev.candor.server.postgres.sql.WalMessage;
 import dev.candor.server.postgres.sql.XidSnapshot;
 import dev.candor.server.postgres.wal.WalReader;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,7 @@ final class FollowedTables {
   private final Publication publication;
   private final CatalogWatch watch;
   private final ParentWatch parents;
+  private final WalReader reader;
   private final DdlLookahead lookahead;
   private final LongSupplier clock;
   private final CollectionPublisher collections;
@@ -85,7 +88,9 @@ final class FollowedTables {
       Publication publication,
       MisplacedRows misplacedRows,
       CollectionPublisher collections,
+      WalReader reader,
       DdlLookahead lookahead) {
+    this.reader = reader;
     this.lookahead = lookahead;
     clock = context.clock();
     parents = new ParentWatch(publication.connection());
@@ -117,6 +122,7 @@ final class FollowedTables {
     ancestry.loadHorizon(slotName);
     for (FollowedTable table : tables) {
       table.resumeTable(stored.get(table.getKeyPattern()), transaction);
+      reader.keepAlive(clock.getAsLong());
     }
     publishCollections(transaction);
   }
@@ -139,6 +145,7 @@ final class FollowedTables {
     hasTrigger = trigger.isInstalled();
     for (FollowedTable table : getIndex().served) {
       table.checkTrigger(trigger, transaction);
+      reader.keepAlive(clock.getAsLong());
     }
     checkParents(previousPollNanos, transaction);
     return snapshot;
@@ -246,6 +253,7 @@ final class FollowedTables {
     ancestry.applyFence(startNanos);
     for (FollowedTable table : getIndex().pending) {
       table.applyFence(startNanos, transaction);
+      reader.keepAlive(clock.getAsLong());
     }
     publishCollections(transaction);
   }
@@ -323,12 +331,38 @@ final class FollowedTables {
   private XidSnapshot probeCatalog(TransactionBuffer transaction) throws SQLException {
     List<FollowedTable> served = getIndex().served;
     CatalogProbe.Result state = CatalogProbe.queryState(publication, listSchemas(served));
+    inspectFiles(
+        IntStream.range(0, served.size())
+            .filter(position -> served.get(position).mayBeRewritten(state.hashes().get(position)))
+            .mapToObj(served::get)
+            .toList());
     for (int position = 0; position < served.size(); position++) {
-      served.get(position).checkHash(state.hashes().get(position), transaction);
+      if (served.get(position).checkHash(state.hashes().get(position), transaction)) {
+        reader.keepAlive(clock.getAsLong());
+      }
     }
     probedXids = state.snapshot();
     ancestry.applyPoll(probedXids);
     return probedXids;
+  }
+
+  /** Takes one query for each of {@code rewritten}. */
+  private void inspectFiles(List<FollowedTable> rewritten) throws SQLException {
+    if (rewritten.isEmpty()) {
+      return;
+    }
+    SqlConnection connection = publication.connection();
+    connection.beginSnapshot();
+    try {
+      List<String> hashes = CatalogProbe.queryState(publication, listSchemas(rewritten)).hashes();
+      DdlTrigger trigger = DdlTrigger.queryState(connection);
+      for (int position = 0; position < rewritten.size(); position++) {
+        rewritten.get(position).inspectFiles(hashes.get(position), trigger);
+        reader.keepAlive(clock.getAsLong());
+      }
+    } finally {
+      connection.execute("ROLLBACK");
+    }
   }
 
   /** Returns the served tables that have one of {@code relationOids}, and the withheld ones. */

@@ -89,6 +89,7 @@ final class WalFollower implements AutoCloseable {
             publication,
             misplacedRows,
             new CollectionPublisher(context, writer, fences.primary().systemId()),
+            reader,
             this::mayHaveDdlMessage);
     preparedRows = new PreparedRows(context, tables::findDirectMapper);
   }

@@ -155,7 +155,7 @@ public final class Catalog {
   public static @Nullable TableSchema readTable(
       Publication publication, PostgresConfig.Table mapping) throws SQLException {
     SqlConnection connection = publication.connection();
-    String generatedKind = publication.includesGeneratedColumns() ? "s" : "";
+    String generatedKind = queryGeneratedKind(publication);
     List<TableSchema.Relation> relations =
         connection.queryRows(
             RELATIONS_QUERY, Catalog::readRelation, mapping.table(), generatedKind);
@@ -196,6 +196,22 @@ public final class Catalog {
             PUBLICATION_QUERY, publication.database().getPublicationName(), oid, relationOids),
         hasTextKey && connection.getRowEncoding().isAmbiguous(),
         DdlTrigger.queryState(connection));
+  }
+
+  /** Returns {@link TableSchema#relations}, which is empty if the table does not exist. */
+  public static List<TableSchema.Relation> readRelations(
+      Publication publication, PostgresConfig.Table mapping) throws SQLException {
+    return publication
+        .connection()
+        .queryRows(
+            RELATIONS_QUERY,
+            Catalog::readRelation,
+            mapping.table(),
+            queryGeneratedKind(publication));
+  }
+
+  private static String queryGeneratedKind(Publication publication) throws SQLException {
+    return publication.includesGeneratedColumns() ? "s" : "";
   }
 
   private static TableSchema.Relation readRelation(ResultSet row) throws SQLException {

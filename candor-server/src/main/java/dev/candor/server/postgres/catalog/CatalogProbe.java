@@ -19,7 +19,7 @@ public final class CatalogProbe {
         SELECT CASE WHEN $RELATION_OID = relations[1] THEN encode(sha256(textsend((
           publication,
           ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = relations[1] AND attnum > 0 ORDER BY attnum),
-          ARRAY(SELECT (SELECT (xmin, relpersistence, relreplident, relfilenode,
+          ARRAY(SELECT (SELECT (relpersistence, relreplident, relam, relacl, relowner, relrowsecurity, relforcerowsecurity,
               (SELECT oid FROM pg_publication_rel WHERE prpubid = publication_oid AND prrelid = relation),
               NULLIF(CASE WHEN relhassubclass THEN ARRAY(SELECT (inhrelid, xmin)::text FROM pg_inherits
                 WHERE inhparent = relation ORDER BY inhrelid) END, '{}'),
@@ -31,7 +31,9 @@ public final class CatalogProbe {
             ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = type ORDER BY oid),
             ARRAY(SELECT xmin FROM pg_attribute
               WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = type) ORDER BY attnum))::text
-            FROM unnest(types) type))::text)), 'base64') ELSE '' END
+            FROM unnest(types) type))::text)), 'base64') || ' ' || encode(sha256(textsend(
+          ARRAY(SELECT (SELECT (xmin, relfilenode)::text FROM pg_class WHERE oid = relation)
+            FROM unnest(relations) relation)::text)), 'base64') ELSE '' END
         FROM (SELECT name, relations::oid[], types::oid[], unique_oid, index
             FROM unnest(?::text[], ?::text[], ?::text[], ?::oid[]) WITH ORDINALITY
               parameters(name, relations, types, unique_oid, index) OFFSET 0) tables
@@ -45,6 +47,16 @@ public final class CatalogProbe {
   public record Result(XidSnapshot snapshot, List<String> hashes) {}
 
   private CatalogProbe() {}
+
+  /**
+   * Returns whether two hashes differ, but only in their second part. That covers the files and the
+   * {@code xmin} in {@code pg_class}, which are all that a TRUNCATE changes.
+   */
+  public static boolean differOnlyInFiles(String hash, String other) {
+    return !hash.isEmpty()
+        && !hash.equals(other)
+        && hash.regionMatches(0, other, 0, hash.indexOf(' ') + 1);
+  }
 
   public static Result queryState(Publication publication, List<TableSchema> tables)
       throws SQLException {

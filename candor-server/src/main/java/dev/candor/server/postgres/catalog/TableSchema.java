@@ -4,6 +4,7 @@ import dev.candor.server.config.PostgresConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A mapped table as the catalog describes it.
@@ -101,6 +102,20 @@ public record TableSchema(
       return kind.equals("p");
     }
 
+    /** Returns this relation without what a TRUNCATE changes. */
+    private Relation withoutFiles() {
+      var constant =
+          new Storage(
+              storage.isLogged,
+              0,
+              storage.parentOid,
+              storage.attachXmin,
+              storage.isCreatedAsPartition,
+              0);
+      return new Relation(
+          oid, name, kind, constant, columnNames, identityColumns, hasGeneratedIdentity, "");
+    }
+
     private Relation withFileNode(long fileNode) {
       var replaced =
           new Storage(
@@ -160,6 +175,32 @@ public record TableSchema(
   /** Returns whether several rows can have one key, so that each needs a {@code SharedKey}. */
   public boolean mayShareKeys() {
     return hasAmbiguousKeys || !partitionColumns.isEmpty();
+  }
+
+  /**
+   * Returns this schema with {@code current} as its relations, or null unless they have new files,
+   * and are otherwise the same.
+   */
+  public @Nullable TableSchema findRewritten(List<Relation> current) {
+    if (!current.stream()
+        .map(Relation::withoutFiles)
+        .toList()
+        .equals(relations.stream().map(Relation::withoutFiles).toList())) {
+      return null;
+    }
+    var rewritten =
+        new TableSchema(
+            mapping,
+            columns,
+            current,
+            types,
+            partitionColumns,
+            primaryKey,
+            uniqueOid,
+            publicationState,
+            hasAmbiguousKeys,
+            trigger);
+    return rewritten.collectFileNodes().equals(collectFileNodes()) ? null : rewritten;
   }
 
   /** Returns the relations that hold rows. */

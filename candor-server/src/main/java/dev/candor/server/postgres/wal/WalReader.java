@@ -1,5 +1,6 @@
 package dev.candor.server.postgres.wal;
 
+import dev.candor.core.lease.Stamps;
 import dev.candor.server.postgres.sql.RowEncoding;
 import dev.candor.server.postgres.sql.SourceException;
 import dev.candor.server.postgres.sql.SqlConnection;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ import org.postgresql.replication.PGReplicationStream;
 public final class WalReader implements AutoCloseable {
   private static final long STATUS_INTERVAL_BYTES = 8 << 20;
 
+  private static final long KEEP_ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
   /**
@@ -103,6 +106,7 @@ public final class WalReader implements AutoCloseable {
 
   private BlockListener listener = BlockListener.NONE;
   private long replayedBytes;
+  private long keepAliveNanos = Stamps.NONE;
   private long descriptionCount;
 
   public WalReader(
@@ -208,6 +212,17 @@ public final class WalReader implements AutoCloseable {
     remainingMessages.addAll(spool.listUnreadMessages());
     spoolsByXid.remove(committedXid);
     return rows;
+  }
+
+  /**
+   * Must be called during long work that reads no message. The server ends a connection that is
+   * silent for {@code wal_sender_timeout}.
+   */
+  public void keepAlive(long nowNanos) throws SQLException {
+    if (nowNanos - keepAliveNanos >= KEEP_ALIVE_INTERVAL_NANOS) {
+      keepAliveNanos = nowNanos;
+      stream.forceUpdateStatus();
+    }
   }
 
   /** Lets the server discard the WAL before {@code lsn}. */
