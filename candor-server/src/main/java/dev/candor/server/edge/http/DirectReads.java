@@ -18,6 +18,8 @@ import dev.candor.server.http.ProblemException;
 import dev.candor.server.http.Requests;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers plain GETs of stored keys and snapshots without Netty's message objects, with the same
@@ -46,14 +48,44 @@ record DirectReads(
   void respond(String path, DirectRequest request, DirectResponse response) {
     if (!Keys.isReserved(path)) {
       readKey(path, request, response);
-    } else if (path.equals(EdgeHandler.SNAPSHOT_PATH) && response.canDefer()) {
+    } else if (path.equals(EdgeHandler.SNAPSHOT_PATH)) {
       List<String> keys =
           EdgeHandler.parseKeys(
               HttpExchange.parseParameters(request.getTarget()),
               "snapshot",
               ReadRequest.MAX_KEY_COUNT);
       keys.forEach(key -> access.checkRead(key, request));
-      deferRead(new ReadRequest(keys, parseAfter(request)), true, response);
+      ReadRequest read = new ReadRequest(keys, parseAfter(request));
+      if (response.canDefer()) {
+        deferRead(read, true, response);
+      } else {
+        encodeSnapshotHit(read, request, response);
+      }
+    }
+  }
+
+  /**
+   * Finishes {@code response} if the read rule answers at once. The keys are tested first, because
+   * a read that has to wait is discarded, and repeated by an exchange.
+   */
+  private void encodeSnapshotHit(ReadRequest read, DirectRequest request, DirectResponse response) {
+    long bodyBytes = 0;
+    for (String key : read.keys()) {
+      Entry hit = reader.findHit(key, read.after());
+      bodyBytes += hit == null ? 0 : hit.getValue().getBodyLength();
+      if (hit == null || bodyBytes > DirectResponse.MAX_BODY_BYTES) {
+        return;
+      }
+    }
+    AtomicReference<ReadResult> result = new AtomicReference<>();
+    reader.read(read, Runnable::run, result::set);
+    if (result.get() instanceof ReadResult.Served served) {
+      SnapshotFields fields = SnapshotFields.create(read, served, clusterId);
+      byte[] body = encodeSmallBody(read, served, fields);
+      if (body != null) {
+        metrics.recordServed(served.source());
+        ValueEncoder.encodeSnapshot(fields, body, served.source(), request, response);
+      }
     }
   }
 
@@ -141,15 +173,21 @@ record DirectReads(
   private boolean tryEncodeSnapshot(
       ReadRequest read, ReadResult.Served served, DeferredResponse deferred) {
     SnapshotFields fields = SnapshotFields.create(read, served, clusterId);
-    byte[] body =
-        fields.versions().length() + fields.inputs().length() > ValueEncoder.MAX_VARIABLE_HEAD_BYTES
-            ? null
-            : new SnapshotBody(read.keys(), served.values(), compressedValues.getForms())
-                .encodeIfSmall();
+    byte[] body = encodeSmallBody(read, served, fields);
     return body != null
         && deferred.tryComplete(
             body.length,
             (request, response) ->
                 ValueEncoder.encodeSnapshot(fields, body, served.source(), request, response));
+  }
+
+  /** Returns null if the snapshot does not fit a direct response. */
+  private byte @Nullable [] encodeSmallBody(
+      ReadRequest read, ReadResult.Served served, SnapshotFields fields) {
+    return fields.versions().length() + fields.inputs().length()
+            > ValueEncoder.MAX_VARIABLE_HEAD_BYTES
+        ? null
+        : new SnapshotBody(read.keys(), served.values(), compressedValues.getForms())
+            .encodeIfSmall();
   }
 }

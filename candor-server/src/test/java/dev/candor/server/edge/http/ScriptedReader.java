@@ -21,6 +21,7 @@ final class ScriptedReader implements EdgeReader {
   volatile ReadResult.Source source = ReadResult.Source.HIT;
   volatile ReadResult.Refused refusal;
   volatile List<Version> lastAfter;
+  volatile boolean answersAtOnce;
   volatile Runnable readListener = () -> {};
 
   void putValue(String key, String version, String contentType, byte[] body) {
@@ -48,6 +49,10 @@ final class ScriptedReader implements EdgeReader {
     readListener.run();
     List<Value> values = request.keys().stream().map(key -> entries.get(key).getValue()).toList();
     ReadResult result = refusal != null ? refusal : new ReadResult.Served(values, source);
-    Thread.startVirtualThread(() -> callback.accept(result));
+    if (answersAtOnce) {
+      callback.accept(result);
+    } else {
+      Thread.startVirtualThread(() -> callback.accept(result));
+    }
   }
 }
