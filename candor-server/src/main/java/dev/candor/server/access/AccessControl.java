@@ -31,6 +31,8 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,6 +62,10 @@ public final class AccessControl implements AutoCloseable {
   public static final String ANY_ORIGIN = "*";
 
   private static final String BEARER_PREFIX = "Bearer ";
+
+  /** Indexing thousands of another node's routes must not delay the stream. */
+  private static final Executor VOTES_THREAD =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("peer-routes").factory());
 
   private final InstantSource clock;
   private final @Nullable String cookieName;
@@ -192,11 +198,16 @@ public final class AccessControl implements AutoCloseable {
   }
 
   /**
-   * Also refuses what a quorum of {@code votes} refuses. Reads may be checked meanwhile.
+   * Also refuses what a quorum of {@code votes} refuses, soon after this call returns.
    *
    * @param node the node of this process that has collected them
    */
-  public synchronized void setRouteVotes(Address node, RouteVotes votes) {
+  public void setRouteVotes(Address node, RouteVotes votes) {
+    VOTES_THREAD.execute(() -> applyRouteVotes(node, votes));
+  }
+
+  /** Reads may be checked meanwhile. */
+  synchronized void applyRouteVotes(Address node, RouteVotes votes) {
     peerRoutes.setVotes(node, votes);
     bodyPolicy = bodyPolicy.withOriginSystemIds(peerRoutes.getOriginSystemIds());
     PeerRestrictions restrictions = peerRoutes.findRestrictions(appliedRules);

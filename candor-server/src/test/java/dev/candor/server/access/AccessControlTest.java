@@ -690,7 +690,7 @@ class AccessControlTest {
   }
 
   private void setVotes(Map<RuleSet, Integer> originCounts, Map<RuleSet, Integer> edgeCounts) {
-    access.setRouteVotes(
+    access.applyRouteVotes(
         new Address("edge", 1), RouteVotes.create(originCounts, edgeCounts, Role.EDGE));
   }
 

@@ -148,7 +148,7 @@ class BodyPolicyTest {
     NodeConfig origin = parseUserSettings("public", originSettings);
     RuleSet originRules = AccessRules.create(origin.routes(), origin.postgres()).encode();
     try (AccessControl edge = AccessControl.create(parseUserSettings("public", shards))) {
-      edge.setRouteVotes(
+      edge.applyRouteVotes(
           new Address("edge", 1), RouteVotes.create(Map.of(originRules, 1), Map.of(), Role.EDGE));
       assertThat(isUserRowPermitted(edge.getBodyPolicy())).isEqualTo(isPermitted);
     }
