@@ -103,12 +103,12 @@ public final class Disseminator implements StateMachine {
     switch (message) {
       case BroadcastMessage.Push push -> {
         acceptPush(sender, push, push.lane(), nowNanos);
-        filtering.followPush(sender, push, nowNanos);
+        filtering.followWholePush(sender, push, nowNanos);
       }
       case BroadcastMessage.FilteredPush filtered -> {
         BroadcastMessage.Push push = filtering.admitRows(sender, filtered, nowNanos);
         acceptPush(sender, push, push.lane(), nowNanos);
-        filtering.followPush(sender, push, nowNanos);
+        filtering.followFilteredPush(nowNanos);
       }
       case BroadcastMessage.FilterUpdate update -> relay.applyFilterUpdate(sender, update);
       case BroadcastMessage.Fragment fragment -> {
@@ -266,7 +266,7 @@ public final class Disseminator implements StateMachine {
     DeltaSink sink = context.sink();
     boolean acceptsFollower =
         relay.getSubscribers().size() < context.settings().fanout() + MAX_FOLLOWER_COUNT
-            && !filtering.isActive(nowNanos);
+            && !filtering.isFilteringStorm(nowNanos);
     List<Integer> shards = context.listShards(probe.stripe(), probe.stripeCount());
     List<Long> ticks =
         shards.stream()
@@ -335,6 +335,7 @@ public final class Disseminator implements StateMachine {
     if (!areRanksCurrent) {
       relay.sourceRanks = stripes.stream().map(stripe -> stripe.selector.getSourceRank()).toList();
     }
+    filtering.sendUpdates(nowNanos);
     upstreams.sendDueAcknowledgements(stripes, nowNanos);
     upstreams.updateSubscriptions(stripes, nowNanos);
     return Math.min(deadlineNanos, relay.poll(nowNanos));

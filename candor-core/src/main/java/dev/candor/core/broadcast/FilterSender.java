@@ -4,7 +4,6 @@ import dev.candor.core.broadcast.BroadcastMessage.FilterUpdate;
 import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.IdFilter;
 import dev.candor.core.lease.Stamps;
-import dev.candor.core.node.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,16 +16,17 @@ final class FilterSender {
   private static final long UNKNOWN_VERSION = -1;
 
   /** An upstream that filters nothing this long after an update has probably lost its copy. */
-  private static final long RESEND_NANOS = Stamps.LEASE_NANOS;
+  private static final long RESEND_NANOS = 2 * Stamps.LEASE_NANOS;
+
+  final Upstream upstream;
 
   private final EdgeContext context;
-  private final Address upstream;
   private final long[] sentVersions;
   private long sentRevision = UNKNOWN_VERSION;
   private boolean wasLeaf;
   private long sentNanos = Stamps.NONE;
 
-  FilterSender(EdgeContext context, Address upstream) {
+  FilterSender(EdgeContext context, Upstream upstream) {
     this.context = context;
     this.upstream = upstream;
     sentVersions = new long[context.topology().shardCount()];
@@ -38,7 +38,7 @@ final class FilterSender {
     sentRevision = UNKNOWN_VERSION;
   }
 
-  /** Records that the upstream has sent a storm's push whole. */
+  /** Records that the upstream has sent a push whole that was worth filtering. */
   void recordWholePush(long nowNanos) {
     if (nowNanos - sentNanos > RESEND_NANOS) {
       Arrays.setAll(sentVersions, shard -> sentVersions[shard] == 0 ? 0 : UNKNOWN_VERSION);
@@ -65,7 +65,7 @@ final class FilterSender {
     }
     if (!changes.isEmpty()) {
       sentNanos = nowNanos;
-      context.network().send(upstream, new FilterUpdate(changes));
+      context.network().send(upstream.address, new FilterUpdate(changes));
     }
   }
 }

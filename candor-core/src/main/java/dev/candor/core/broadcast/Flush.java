@@ -5,7 +5,6 @@ import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.FrameFilter;
 import dev.candor.core.repair.FrameLog;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +16,21 @@ final class Flush {
   final boolean hasBulkRow;
 
   private @Nullable List<DeltaRow> rows;
-  private @Nullable IdentityHashMap<DeltaFrame, FrameFilter> frameFilters;
+  private @Nullable FrameFilter frameFilter;
+  private List<DeltaFrame> filteredFrames = List.of();
 
   Flush(List<DeltaFrame> frames, boolean hasBulkRow) {
     this.frames = frames;
     this.hasBulkRow = hasBulkRow;
   }
 
-  /** Returns one instance for all subscribers that get {@code frame}. */
-  FrameFilter getFrameFilter(DeltaFrame frame) {
-    if (frameFilters == null) {
-      frameFilters = new IdentityHashMap<>();
+  /** Returns one instance for all subscribers that get {@code pushedFrames}. */
+  FrameFilter getFrameFilter(List<DeltaFrame> pushedFrames, int shardCount) {
+    if (frameFilter == null || !pushedFrames.equals(filteredFrames)) {
+      frameFilter = new FrameFilter(pushedFrames, shardCount);
+      filteredFrames = pushedFrames;
     }
-    return frameFilters.computeIfAbsent(frame, FrameFilter::new);
+    return frameFilter;
   }
 
   List<DeltaRow> getRows() {

@@ -2,6 +2,7 @@ package dev.candor.core.broadcast;
 
 import dev.candor.core.broadcast.BroadcastMessage.FilteredPush;
 import dev.candor.core.broadcast.BroadcastMessage.Push;
+import dev.candor.core.causal.DeltaSink;
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
 import dev.candor.core.delta.FrameBuilder;
@@ -13,19 +14,24 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * A leaf's side of filtered storms (journal/storm-filters.md). After a storm's first push, the leaf
- * sends its parent the IDs that it caches of each shard without a recent miss, and from then on
- * gets only their changes. The sink decides whether a filter still held when its rows arrived.
- * Rejected rows are a gap, whose repair is never filtered.
+ * A leaf's side of filtered pushes (journal/storm-filters.md). Once pushes are large, the leaf
+ * sends its parent the IDs that it caches of each shard without a recent miss. From then on it gets
+ * one row of such a shard in a push, with only the changes of those IDs. The sink decides whether a
+ * filter still held when its row arrived. A rejected row is a gap, whose repair is never filtered.
  */
 final class LeafFiltering {
+  /** A filtered push counts as the latest for this long. */
+  private static final long RECENT_NANOS = Stamps.LEASE_NANOS / 4;
+
   private final long bootId;
   private final EdgeContext context;
   private final Relay relay;
   private final Upstreams upstreams;
   private final ShardReceivers receivers;
   private final List<Stripe> stripes;
+  private final List<FilterSender> senders = new ArrayList<>();
   private long filteredNanos = Stamps.NONE;
+  private long filteredStormNanos = Stamps.NONE;
 
   LeafFiltering(
       Peer self,
@@ -42,9 +48,9 @@ final class LeafFiltering {
     this.stripes = stripes;
   }
 
-  /** Returns whether the log lacks recent rows, so that this edge is a poor source for a peer. */
-  boolean isActive(long nowNanos) {
-    return nowNanos - filteredNanos < Stamps.LEASE_NANOS / 4;
+  /** Returns whether a follower would make this edge receive a storm whole. */
+  boolean isFilteringStorm(long nowNanos) {
+    return nowNanos - filteredStormNanos < RECENT_NANOS;
   }
 
   /** Returns the push with the rows that this edge may use, and requests the others whole. */
@@ -55,6 +61,7 @@ final class LeafFiltering {
       return push.withFrames(List.of());
     }
     filteredNanos = nowNanos;
+    DeltaSink sink = context.sink();
     long[] toTicks = findLastTicks(push);
     BitSet rejectedShards = new BitSet();
     for (FilteredPush.Omission omission : filtered.omissions()) {
@@ -62,15 +69,17 @@ final class LeafFiltering {
       if (shard >= toTicks.length) {
         continue;
       }
-      stripes.get(shard % stripes.size()).selector.recordStorm(nowNanos);
-      if (!context
-          .sink()
-          .acceptFilteredRows(
-              shard, omission.version(), toTicks[shard], omission.omittedIdCount())) {
+      long tickCount = toTicks[shard] - sink.getReceivedTick(shard);
+      if (SourceSelector.isStorm(omission.omittedIdCount(), tickCount)
+          && omission.omittedIdCount() > DeltaRow.MAX_PACKED_ID_COUNT) {
+        filteredStormNanos = nowNanos;
+        stripes.get(shard % stripes.size()).selector.recordStorm(nowNanos);
+      }
+      if (!sink.acceptFilteredRows(
+          shard, omission.version(), toTicks[shard], omission.omittedIdCount())) {
         rejectedShards.set(shard);
         getSender(upstream).recordRejection(shard);
-        if (toTicks[shard] > context.sink().getReceivedTick(shard)
-            && !receivers.get(shard).isRequestPending(nowNanos)) {
+        if (tickCount > 0 && !receivers.get(shard).isRequestPending(nowNanos)) {
           receivers.get(shard).requestRepair(upstream, nowNanos);
         }
       }
@@ -82,30 +91,51 @@ final class LeafFiltering {
     return push.withFrames(frames);
   }
 
-  /** Follows each push that was accepted, whole or filtered. */
-  void followPush(Peer sender, Push push, long nowNanos) {
-    Upstream upstream = upstreams.find(sender.address());
-    if (upstream == null || !upstream.isLocal) {
+  /** Follows a push that arrived whole. */
+  void followWholePush(Peer sender, Push push, long nowNanos) {
+    if (!relay.isLeaf()
+        || !relay.isLocal(sender)
+        || push.trafficKind() != TrafficKind.DELTA
+        || !SubscriberFilters.isWorthFiltering(push, context.pushInterval().getNanos())) {
       return;
     }
-    if (relay.isLeaf()
-        && push.trafficKind() == TrafficKind.DELTA
-        && SubscriberFilters.isWorthFiltering(push)) {
-      push.frames().forEach(frame -> context.sink().requestFilters(frame, nowNanos));
-      if (!isActive(nowNanos)) {
-        getSender(upstream).recordWholePush(nowNanos);
+    Upstream upstream = upstreams.find(sender.address());
+    if (upstream != null) {
+      context.sink().requestFilters(nowNanos);
+      FilterSender filterSender = getSender(upstream);
+      if (nowNanos - filteredNanos >= RECENT_NANOS) {
+        filterSender.recordWholePush(nowNanos);
       }
     }
-    if (upstream.filterSender != null) {
-      upstream.filterSender.sendUpdate(relay.isLeaf(), nowNanos);
+  }
+
+  /** Follows a filtered push. */
+  void followFilteredPush(long nowNanos) {
+    if (relay.isLeaf()) {
+      context.sink().requestFilters(nowNanos);
+    }
+  }
+
+  /** Sends each upstream the filters that have changed. */
+  void sendUpdates(long nowNanos) {
+    for (int index = senders.size() - 1; index >= 0; index--) {
+      FilterSender sender = senders.get(index);
+      if (sender.upstream.shards.isEmpty()) {
+        senders.remove(index);
+      } else {
+        sender.sendUpdate(relay.isLeaf(), nowNanos);
+      }
     }
   }
 
   private FilterSender getSender(Upstream upstream) {
-    if (upstream.filterSender == null) {
-      upstream.filterSender = new FilterSender(context, upstream.address);
+    for (FilterSender sender : senders) {
+      if (sender.upstream.equals(upstream)) {
+        return sender;
+      }
     }
-    return upstream.filterSender;
+    senders.add(new FilterSender(context, upstream));
+    return senders.getLast();
   }
 
   /** Returns the end of each shard's rows in {@code push}, or 0. */

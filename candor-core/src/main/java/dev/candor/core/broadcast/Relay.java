@@ -42,7 +42,7 @@ final class Relay implements StateMachine {
   /**
    * A subscriber that requests this interval has 16 or more edges on a host that is short of CPU.
    */
-  private static final long MIN_MERGE_INTERVAL_NANOS = PushInterval.MAX_NANOS / 4;
+  static final long MIN_MERGE_INTERVAL_NANOS = PushInterval.MAX_NANOS / 4;
 
   /** Bounds a push of small rows to about 1 MB. */
   private static final int MAX_BUNDLE_ROW_COUNT = 1_024;
@@ -144,7 +144,7 @@ final class Relay implements StateMachine {
    */
   void appendRow(DeltaRow row, boolean isBundled, long nowNanos) {
     if (row.frame().isFiltered()) {
-      restartStream(row.shard(), nowNanos);
+      skipTicks(row.shard(), row.toTick(), nowNanos);
       return;
     }
     if (!feed.log.continuesHead(row)) {
@@ -166,7 +166,7 @@ final class Relay implements StateMachine {
   void appendFrame(DeltaFrame frame, long nowNanos) {
     if (frame.isFiltered()) {
       for (int row = 0; row < frame.getRowCount(); row++) {
-        restartStream(frame.getShard(row), nowNanos);
+        skipTicks(frame.getShard(row), frame.getToTick(row), nowNanos);
       }
       return;
     }
@@ -204,6 +204,13 @@ final class Relay implements StateMachine {
       flush(nowNanos);
     }
     feed.clear(shard);
+  }
+
+  /** Discards the log of {@code shard}, so that it requests the ticks through {@code toTick}. */
+  private void skipTicks(int shard, long toTick, long nowNanos) {
+    restartStream(shard, nowNanos);
+    feed.log.startAt(shard, toTick);
+    feed.flushedTicks[shard] = toTick;
   }
 
   /**

@@ -194,7 +194,11 @@ final class SourceSelector {
 
   /** Returns whether {@code row} has far more IDs a tick than the reference load. */
   static boolean isStormRow(DeltaRow row) {
-    return row.getIdCount() > STORM_IDS_PER_TICK * (row.toTick() - row.fromTick());
+    return isStorm(row.getIdCount(), row.toTick() - row.fromTick());
+  }
+
+  static boolean isStorm(long idCount, long tickCount) {
+    return idCount > STORM_IDS_PER_TICK * Math.max(0, tickCount);
   }
 
   void recordLargeRow(DeltaRow row, long nowNanos) {

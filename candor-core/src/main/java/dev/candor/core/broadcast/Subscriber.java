@@ -374,7 +374,7 @@ final class Subscriber {
 
   private void sendLivePush(Push push, Flush flush, long nowNanos) {
     BroadcastMessage.FilteredPush filtered =
-        filters == null ? null : filters.filterPush(push, flush);
+        filters == null ? null : filters.filterPush(push, flush, intervalNanos);
     if (filtered == null) {
       sendPush(push, nowNanos);
     } else {

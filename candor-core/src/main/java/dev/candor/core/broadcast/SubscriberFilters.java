@@ -6,17 +6,24 @@ import dev.candor.core.broadcast.BroadcastMessage.Push;
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.IdFilter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link IdFilter}s that one subscriber has sent. Arrays are indexed by shard. */
 final class SubscriberFilters {
   /** With fewer IDs in large rows, about 2 kB, a push is not worth a copy for each subscriber. */
-  static final int MIN_ID_COUNT = 1_024;
+  private static final int MIN_LARGE_ID_COUNT = 1_024;
+
+  /** The same for the steady stream of a packed host: a tenth of the reference's push. */
+  private static final int MIN_STEADY_BYTES = 3 << 10;
+
+  private static final long NOT_FILTERED = -1;
 
   private final long bootId;
   private final long[] versions;
   private final int[] @Nullable [] keyIdsByShard;
+  private int filterCount;
 
   SubscriberFilters(long bootId, int shardCount) {
     this.bootId = bootId;
@@ -24,45 +31,58 @@ final class SubscriberFilters {
     keyIdsByShard = new int[shardCount][];
   }
 
-  static boolean isWorthFiltering(Push push) {
-    long idCount = 0;
+  /**
+   * Returns whether {@code push} is part of a storm, or has much work for a leaf on a host that is
+   * short of CPU. Other leaves keep whole rows, with which they can repair their peers at once.
+   *
+   * @param intervalNanos the time between pushes that the leaf requests
+   */
+  static boolean isWorthFiltering(Push push, long intervalNanos) {
+    long largeIdCount = 0;
+    int rowCount = 0;
     for (DeltaFrame frame : push.frames()) {
-      idCount += frame.getLargeIdCount();
+      largeIdCount += frame.getLargeIdCount();
+      rowCount += frame.getRowCount();
     }
-    return idCount >= MIN_ID_COUNT;
+    return rowCount <= DeltaFrame.MAX_ROW_COUNT
+        && (largeIdCount >= MIN_LARGE_ID_COUNT
+            || (intervalNanos >= Relay.MIN_MERGE_INTERVAL_NANOS
+                && rowCount > 0
+                && push.estimateBytes() >= MIN_STEADY_BYTES));
   }
 
   void applyUpdate(FilterUpdate update) {
     for (FilterUpdate.Change change : update.changes()) {
       IdFilter filter = change.filter();
-      if (change.shard() < versions.length) {
-        versions[change.shard()] = filter.version();
-        keyIdsByShard[change.shard()] = filter.isPresent() ? filter.keyIds().toArray() : null;
+      int shard = change.shard();
+      if (shard < versions.length) {
+        filterCount += Long.signum(filter.version()) - Long.signum(versions[shard]);
+        versions[shard] = filter.version();
+        keyIdsByShard[shard] = filter.isPresent() ? filter.keyIds().toArray() : null;
       }
     }
   }
 
   /** Returns {@code push} without the IDs that the filters exclude, or null to send it whole. */
-  @Nullable FilteredPush filterPush(Push push, Flush flush) {
-    if (!isWorthFiltering(push)) {
+  @Nullable FilteredPush filterPush(Push push, Flush flush, long intervalNanos) {
+    // With few filters, a leaf would lose its log and save little.
+    if (filterCount <= versions.length / 4 || !isWorthFiltering(push, intervalNanos)) {
       return null;
     }
     long[] omittedCounts = new long[versions.length];
-    List<DeltaFrame> frames = new ArrayList<>(push.frames().size());
-    for (DeltaFrame frame : push.frames()) {
-      frames.add(
-          frame.getLargeIdCount() == 0
-              ? frame
-              : flush.getFrameFilter(frame).filterRows(keyIdsByShard, omittedCounts));
-    }
-    List<FilteredPush.Omission> omissions = new ArrayList<>();
+    Arrays.fill(omittedCounts, NOT_FILTERED);
+    DeltaFrame frame =
+        flush
+            .getFrameFilter(push.frames(), versions.length)
+            .filterRows(keyIdsByShard, omittedCounts);
+    List<FilteredPush.Omission> omissions = new ArrayList<>(filterCount);
     for (int shard = 0; shard < versions.length; shard++) {
-      if (omittedCounts[shard] > 0) {
+      if (omittedCounts[shard] != NOT_FILTERED) {
         omissions.add(new FilteredPush.Omission(shard, versions[shard], omittedCounts[shard]));
       }
     }
     return omissions.isEmpty()
         ? null
-        : new FilteredPush(push.withFrames(frames), bootId, omissions);
+        : new FilteredPush(push.withFrames(List.of(frame)), bootId, omissions);
   }
 }

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The receiver's state for one node to which it subscribes. */
 final class Upstream {
@@ -37,9 +36,6 @@ final class Upstream {
 
   /** When the last repair of any shard arrived. */
   long repairNanos = Stamps.NONE;
-
-  /** Null until this upstream has sent a storm's push to this edge as a leaf. */
-  @Nullable FilterSender filterSender;
 
   private final Consumer<Upstream> acknowledgementScheduler;
   private List<Integer> sourceRanks = List.of();

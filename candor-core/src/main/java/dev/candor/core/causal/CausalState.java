@@ -8,7 +8,6 @@ import dev.candor.core.lease.Stamps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * An edge's position in every shard's stream: {@code received}, {@code applied}, the leases and the
@@ -25,8 +24,7 @@ public final class CausalState {
   /** No read waits for the scan of all leases, so it need not run in every poll. */
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-  /** Rises after each change of a {@link ShardFilter}. */
-  final AtomicLong filterRevision = new AtomicLong();
+  final ShardFilters filters;
 
   private final ShardStream[] streams;
   private final AppliedVector applied;
@@ -41,9 +39,9 @@ public final class CausalState {
 
   public CausalState(int shardCount, long startNanos) {
     streams = new ShardStream[shardCount];
+    filters = new ShardFilters(shardCount);
     RecentDeltas.Logs logs = new RecentDeltas.Logs();
-    Arrays.setAll(
-        streams, shard -> new ShardStream(logs, new ShardFilter(filterRevision), startNanos));
+    Arrays.setAll(streams, shard -> new ShardStream(shard, logs, filters, startNanos));
     applied = new AppliedVector(streams);
     dependencies = new DependencyHistory(streams);
   }
@@ -56,6 +54,14 @@ public final class CausalState {
   /** Sets an action that follows each {@link #publishApplied} after a change. Call it as early. */
   public void setPublicationListener(Runnable listener) {
     publicationListener = listener;
+  }
+
+  /**
+   * Sets an action that wakes the stream's thread after a filter was revoked, on any thread. Until
+   * the parent knows that, each of its pushes needs a repair.
+   */
+  public void setRevocationListener(Runnable listener) {
+    filters.revocationListener = listener;
   }
 
   public int getShardCount() {

@@ -2,6 +2,7 @@ package dev.candor.core.causal;
 
 import dev.candor.core.delta.DeltaFrame;
 import dev.candor.core.delta.DeltaRow;
+import dev.candor.core.delta.IdFilter;
 import dev.candor.core.delta.KeySet;
 import dev.candor.core.lease.Stamps;
 import java.util.List;
@@ -93,22 +94,16 @@ final class DeltaApplier {
     invalidationCount.setOpaque(invalidationCount.getPlain() + row.getIdCount());
   }
 
-  /** Returns whether {@link #publishFilter} would list the IDs of {@code shard}. Thread-safe. */
-  boolean isFilterDue(int shard) {
-    ShardStream stream = state.getStream(shard);
-    return stream.filter.isDue(stream.receivedTick);
-  }
-
-  /** Lists the open IDs of {@code shard} as its filter, unless they exceed {@code maxCount}. */
-  void publishFilter(int shard, int maxCount) {
-    if (!isFilterDue(shard)) {
+  /** Lists the open IDs of {@code shard} as its filter, unless they are too many. */
+  void publishFilter(int shard) {
+    if (!state.filters.isDue(shard, state.getStream(shard).receivedTick)) {
       return;
     }
-    KeySet openIds = invalidator.listOpenIds(shard, maxCount);
+    KeySet openIds = invalidator.listOpenIds(shard, IdFilter.MAX_ID_COUNT);
     if (openIds == null) {
       state.getStream(shard).revokeFilter();
     } else {
-      state.getStream(shard).filter.publish(openIds);
+      state.filters.publish(shard, openIds);
     }
   }
 

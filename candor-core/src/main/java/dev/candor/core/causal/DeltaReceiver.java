@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,11 @@ public final class DeltaReceiver implements DeltaSink {
 
   /** Two ticks of a storm of 3 million keys a second. */
   private static final int MAX_QUICK_ID_COUNT = 65_536;
+
+  /** Listing a filter takes up to 0.2 ms. */
+  private static final int MAX_QUICK_FILTER_COUNT = 4;
+
+  private static final long FILTER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final CausalState state;
   private final ShardHistory[] histories;
@@ -50,6 +56,7 @@ public final class DeltaReceiver implements DeltaSink {
 
   private List<Decision> decisions = new ArrayList<>();
   private long largeIdCount;
+  private long nextFilterNanos = Stamps.NONE;
   private final AtomicLong totalOmittedIdCount = new AtomicLong();
 
   /** Creates a receiver for the thread that owns {@code state}. */
@@ -174,30 +181,37 @@ public final class DeltaReceiver implements DeltaSink {
   }
 
   @Override
-  public void requestFilters(DeltaFrame frame, long nowNanos) {
-    for (int row = 0; row < frame.getRowCount(); row++) {
-      int shard = frame.getShard(row);
-      if (frame.isLarge(row) && shard < receivedTicks.length && applier.isFilterDue(shard)) {
-        // A longer filter costs the parent more than the row costs both.
-        int maxCount = 2 * Math.min(frame.getRow(row).getIdCount(), IdFilter.MAX_ID_COUNT / 2);
-        updates.addUpdate(_ -> applier.publishFilter(shard, maxCount), 1, true, nowNanos);
-      }
+  public void requestFilters(long nowNanos) {
+    if (nowNanos < nextFilterNanos) {
+      return;
+    }
+    nextFilterNanos = nowNanos + FILTER_INTERVAL_NANOS;
+    int[] shards =
+        IntStream.range(0, receivedTicks.length)
+            .filter(shard -> state.filters.isDue(shard, receivedTicks[shard]))
+            .toArray();
+    if (shards.length > 0) {
+      updates.addUpdate(
+          _ -> Arrays.stream(shards).forEach(applier::publishFilter),
+          1,
+          shards.length > MAX_QUICK_FILTER_COUNT,
+          nowNanos);
     }
   }
 
   @Override
   public long getFilterRevision() {
-    return state.filterRevision.get();
+    return state.filters.revision.get();
   }
 
   @Override
   public IdFilter getFilter(int shard) {
-    return state.getStream(shard).filter.getFilter();
+    return state.filters.getFilter(shard);
   }
 
   @Override
   public boolean acceptFilteredRows(int shard, long version, long toTick, long omittedIdCount) {
-    if (!state.getStream(shard).filter.acceptRows(version, toTick)) {
+    if (!state.filters.acceptRows(shard, version, toTick)) {
       return false;
     }
     if (toTick > receivedTicks[shard]) {

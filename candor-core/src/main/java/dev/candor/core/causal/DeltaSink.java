@@ -41,8 +41,8 @@ public interface DeltaSink {
   /** Takes a row that may continue {@link #getMissedTick}. It advances no position and no lease. */
   void acceptMissedRow(DeltaRow row, long nowNanos);
 
-  /** Starts to list a filter for each shard with a large row in {@code frame} that can have one. */
-  void requestFilters(DeltaFrame frame, long nowNanos);
+  /** Starts to list a filter for each shard that has none, and no recent miss. */
+  void requestFilters(long nowNanos);
 
   /** Returns a number that rises after each change of a {@link #getFilter}. */
   long getFilterRevision();

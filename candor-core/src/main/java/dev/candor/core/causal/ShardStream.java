@@ -30,7 +30,6 @@ public final class ShardStream {
 
   final RecentDeltas recentDeltas;
   final ShardHistory history = new ShardHistory();
-  final ShardFilter filter;
 
   /** Null until a delta names commit times. */
   volatile @Nullable CommitTimeline timeline;
@@ -56,9 +55,12 @@ public final class ShardStream {
   private long seenPositionTick;
 
   private final long startNanos;
+  private final int shard;
+  private final ShardFilters filters;
 
-  ShardStream(RecentDeltas.Logs logs, ShardFilter filter, long startNanos) {
-    this.filter = filter;
+  ShardStream(int shard, RecentDeltas.Logs logs, ShardFilters filters, long startNanos) {
+    this.shard = shard;
+    this.filters = filters;
     this.recentDeltas = new RecentDeltas(logs);
     this.startNanos = startNanos;
   }
@@ -176,12 +178,12 @@ public final class ShardStream {
    */
   public boolean mayHaveChanged(int keyId, long tick) {
     revokeFilter();
-    return tick < filter.getFilteredTick() || recentDeltas.mayHaveChanged(keyId, tick);
+    return tick < filters.getFilteredTick(shard) || recentDeltas.mayHaveChanged(keyId, tick);
   }
 
   /** Requires whole rows from now on, against which a fill can be checked. Thread-safe. */
   public void revokeFilter() {
-    filter.revoke(receivedTick);
+    filters.revoke(shard, receivedTick);
   }
 
   /** Keeps enough deltas from now on to check the fills of an origin. */

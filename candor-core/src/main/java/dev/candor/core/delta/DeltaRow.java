@@ -1,7 +1,6 @@
 package dev.candor.core.delta;
 
 import dev.candor.core.lease.Stamps;
-import dev.candor.core.node.Topology;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,12 +36,23 @@ public record DeltaRow(
     int[] keyIds = new int[rows.stream().mapToInt(DeltaRow::getIdCount).sum()];
     IntBuffer addedIds = IntBuffer.wrap(keyIds);
     int[] packedIds = new int[MAX_PACKED_ID_COUNT];
-    long[] ticksByShard = new long[Topology.MAX_SHARD_COUNT];
-    List<Delta> headers = new ArrayList<>(rows.size());
-    long stampNanos = Stamps.NONE;
     for (DeltaRow row : rows) {
       addedIds.put(packedIds, 0, row.readIds(packedIds));
       row.getLargeKeySet().forEachBatch((batch, count) -> addedIds.put(batch, 0, count));
+    }
+    return merge(rows, createKeySet(keyIds));
+  }
+
+  /** As {@link #merge(List)}, with {@code keyIds} in place of the rows' IDs. */
+  static DeltaRow merge(List<DeltaRow> rows, KeySet keyIds) {
+    int shardLimit = 0;
+    for (DeltaRow row : rows) {
+      shardLimit = Math.max(shardLimit, row.getDependencyShardLimit());
+    }
+    long[] ticksByShard = new long[shardLimit];
+    List<Delta> headers = new ArrayList<>(rows.size());
+    long stampNanos = Stamps.NONE;
+    for (DeltaRow row : rows) {
       row.raiseToDependencies(ticksByShard);
       stampNanos = Math.max(stampNanos, row.stampNanos);
       if (headers.isEmpty() || row.toTick > headers.getLast().toTick()) {
@@ -56,7 +66,7 @@ public record DeltaRow(
             merged.lineage(),
             merged.fromTick(),
             merged.toTick(),
-            createKeySet(keyIds),
+            keyIds,
             Dependencies.of(ticksByShard),
             stampNanos,
             merged.commitTimes()));
@@ -154,9 +164,7 @@ public record DeltaRow(
 
   /** Converts this row with {@code keyIds} instead of its own. */
   public Delta toDelta(KeySet keyIds) {
-    long[] ticksByShard =
-        new long
-            [getDependencyCount() == 0 ? 0 : RowPayload.getShardLimit(getCount(DeltaFrame.WIDTHS))];
+    long[] ticksByShard = new long[getDependencyShardLimit()];
     raiseToDependencies(ticksByShard);
     return toDelta(keyIds, Dependencies.of(ticksByShard));
   }
@@ -164,6 +172,11 @@ public record DeltaRow(
   private Delta toDelta(KeySet keyIds, Dependencies dependencies) {
     return new Delta(
         shard, getLineage(), fromTick, toTick, keyIds, dependencies, stampNanos, getCommitTimes());
+  }
+
+  /** Returns a number above the shard of every dependency. */
+  private int getDependencyShardLimit() {
+    return getDependencyCount() == 0 ? 0 : RowPayload.getShardLimit(getCount(DeltaFrame.WIDTHS));
   }
 
   private void raiseToDependencies(long[] ticksByShard) {

@@ -101,7 +101,8 @@ public final class FrameBuilder {
     return true;
   }
 
-  private static DeltaFrame copyRows(List<DeltaRow> unsortedRows) {
+  /** Returns a new frame of 1 to {@link DeltaFrame#MAX_ROW_COUNT} rows, sorted stably by shard. */
+  static DeltaFrame copyRows(List<DeltaRow> unsortedRows) {
     List<DeltaRow> rows = new ArrayList<>(unsortedRows);
     rows.sort(Comparator.comparingInt(DeltaRow::shard));
     int rowCount = rows.size();

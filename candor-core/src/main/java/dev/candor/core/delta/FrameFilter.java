@@ -1,45 +1,59 @@
 package dev.candor.core.delta;
 
-import java.util.Arrays;
-import org.agrona.collections.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Creates copies of one frame with subsets of its large key sets, each of which is parsed once. */
+/**
+ * Creates each leaf's version of one push (journal/storm-filters.md). The leaves share the work of
+ * parsing and merging its rows, and their frames differ only in rows and key sets.
+ */
 public final class FrameFilter {
-  private final DeltaFrame frame;
-  private final KeySet[] sets;
+  private final @Nullable ShardChanges[] changesByShard;
 
-  public FrameFilter(DeltaFrame frame) {
-    this.frame = frame;
-    sets = new KeySet[frame.getRowCount()];
-    Arrays.setAll(sets, frame.largeSets::getSet);
+  /** Takes at most {@link DeltaFrame#MAX_ROW_COUNT} rows, of which each shard's are contiguous. */
+  public FrameFilter(List<DeltaFrame> frames, int shardCount) {
+    changesByShard = new ShardChanges[shardCount];
+    for (DeltaFrame frame : frames) {
+      DeltaFrame bareFrame = frame.withLargeSets(LargeKeySets.NONE);
+      for (int index = 0; index < frame.getRowCount(); index++) {
+        int shard = frame.getShard(index);
+        ShardChanges changes = changesByShard[shard];
+        if (changes == null) {
+          changes = new ShardChanges();
+          changesByShard[shard] = changes;
+        }
+        changes.addRow(bareFrame.getRow(index), frame.largeSets.getSet(index));
+      }
+    }
   }
 
   /**
-   * Returns a frame whose large rows keep only the IDs in {@code keyIdsByShard}. A row is unchanged
-   * if its shard has no array, or a longer one than the row, which would cost more than it saves.
+   * Returns one frame in which each shard with an array in {@code keyIdsByShard} has one row, with
+   * only those IDs. The other shards keep their rows.
    *
    * @param keyIdsByShard ascending IDs
-   * @param omittedCounts by shard; each is raised by the IDs that its rows lose
+   * @param omittedCounts gets the number of IDs that each filtered shard loses; other elements are
+   *     unchanged
    */
   public DeltaFrame filterRows(int[] @Nullable [] keyIdsByShard, long[] omittedCounts) {
-    KeySet[] subsets = sets.clone();
-    IntArrayList matches = new IntArrayList();
-    for (int row = 0; row < sets.length; row++) {
-      int shard = frame.getShard(row);
+    List<DeltaRow> rows = new ArrayList<>(2 * changesByShard.length);
+    List<KeySet> sets = new ArrayList<>(2 * changesByShard.length);
+    for (int shard = 0; shard < changesByShard.length; shard++) {
+      ShardChanges changes = changesByShard[shard];
       int[] keyIds = keyIdsByShard[shard];
-      if (keyIds == null || keyIds.length >= sets[row].size()) {
+      if (changes == null) {
         continue;
       }
-      matches.clear();
-      sets[row].forEachContained(keyIds, keyIds.length, matches::addInt);
-      if (matches.isEmpty() && frame.findFields(row) != null) {
-        // ShardStream.mayHaveCopiedRows depends on whether a database's row has any ID.
-        matches.addInt(sets[row].getFirstId());
+      if (keyIds == null) {
+        rows.addAll(changes.bareRows);
+        sets.addAll(changes.largeSets);
+      } else {
+        rows.add(changes.getMergedRow());
+        sets.add(changes.findChanged(keyIds));
+        omittedCounts[shard] = changes.getIdCount() - sets.getLast().size();
       }
-      subsets[row] = matches.isEmpty() ? KeySet.EMPTY : KeySet.of(matches.toIntArray());
-      omittedCounts[shard] += sets[row].size() - matches.size();
     }
-    return frame.withLargeSets(LargeKeySets.join(subsets));
+    return FrameBuilder.copyRows(rows).withLargeSets(LargeKeySets.join(sets));
   }
 }

@@ -1,8 +1,8 @@
 package dev.candor.core.delta;
 
 /**
- * The key IDs of one shard whose changes an edge needs. Its parent may omit all others from a
- * storm's rows (journal/storm-filters.md).
+ * The key IDs of one shard whose changes an edge needs. Its parent may omit all others from its
+ * rows (journal/storm-filters.md).
  *
  * @param version unique in one run of the edge; 0 only in {@link #NONE}
  */

@@ -1,6 +1,7 @@
 package dev.candor.core.delta;
 
 import dev.candor.core.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +41,20 @@ final class LargeKeySets {
   }
 
   /** Returns the table with a copy of each row's set in {@code keySets}. */
-  static LargeKeySets join(KeySet[] keySets) {
+  static LargeKeySets join(List<KeySet> keySets) {
     int totalBytes = 0;
     for (KeySet keySet : keySets) {
       totalBytes += keySet.getEncodedBytes();
     }
-    LargeKeySets sets = new LargeKeySets(new byte[totalBytes], keySets.length);
+    if (totalBytes == 0) {
+      return NONE;
+    }
+    LargeKeySets sets = new LargeKeySets(new byte[totalBytes], keySets.size());
     for (int row = 0, offset = 0; offset < totalBytes; row++) {
-      int byteCount = keySets[row].getEncodedBytes();
-      System.arraycopy(keySets[row].bytes, keySets[row].offset, sets.bytes, offset, byteCount);
-      sets.setFields(row, offset, byteCount, keySets[row].size());
-      offset += byteCount;
+      KeySet keySet = keySets.get(row);
+      System.arraycopy(keySet.bytes, keySet.offset, sets.bytes, offset, keySet.getEncodedBytes());
+      sets.setFields(row, offset, keySet.getEncodedBytes(), keySet.size());
+      offset += keySet.getEncodedBytes();
     }
     return sets;
   }

@@ -191,7 +191,7 @@ public final class FrameLog {
   /** Returns whether one of those rows is of {@code shard}. */
   public boolean hasUnsentRow(int shard) {
     return lastAddresses[shard] >> ROW_BITS >= unsentNumber
-        || openRows.stream().anyMatch(row -> row.shard() == shard);
+        || (!openRows.isEmpty() && openRows.stream().anyMatch(row -> row.shard() == shard));
   }
 
   /**
@@ -244,6 +244,12 @@ public final class FrameLog {
     lastAddresses[shard] = NO_ADDRESS;
     longRowsByShard.remove(shard);
     backfillsByShard.remove(shard);
+  }
+
+  /** Makes the empty suffix of a cleared shard end at {@code tick}. */
+  public void startAt(int shard, long tick) {
+    headTicks[shard] = tick;
+    tailTicks[shard] = tick;
   }
 
   public long getHeadTick(int shard) {

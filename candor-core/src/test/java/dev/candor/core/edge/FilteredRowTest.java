@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.candor.client.Version;
 import dev.candor.core.cache.SlotLogs;
-import dev.candor.core.delta.FrameBuilder;
 import dev.candor.core.delta.IdFilter;
 import dev.candor.core.fill.ShardReader.StoredVersion;
 import dev.candor.core.fill.Value;
@@ -18,6 +17,7 @@ class FilteredRowTest {
   private static final String OTHER = "/0/other";
 
   private final EdgeFixture edge = new EdgeFixture(3);
+  private long requestCount;
 
   @BeforeEach
   void cachePriceAndIdle() {
@@ -97,8 +97,8 @@ class FilteredRowTest {
   }
 
   @Test
-  void cacheThatIsFarLargerThanTheRowHasNoFilter() {
-    IntStream.range(100, 800)
+  void shardWithTooManyEntriesHasNoFilter() {
+    IntStream.range(100, 100 + IdFilter.MAX_ID_COUNT)
         .forEach(id -> edge.store.install("/0/" + id, createVersion(id, 1_000)));
     edge.receiveDelta(0, 1_000, 2_000);
 
@@ -106,9 +106,7 @@ class FilteredRowTest {
   }
 
   private IdFilter requestFilter() {
-    int[] keyIds = IntStream.range(1_000, 1_300).toArray();
-    edge.receiver.requestFilters(
-        FrameBuilder.createFrame(edge.createDelta(0, 0, 10, new long[0], keyIds)), 0);
+    edge.receiver.requestFilters(++requestCount * 1_000 * EdgeFixture.MILLISECOND);
     return edge.receiver.getFilter(0);
   }
 

@@ -92,6 +92,7 @@ public final class EdgeServer implements ManagedNode {
     transport.deriveSessions(node.getMembership());
     tickRecorder = new TickRecorder(topology.shardCount(), System::nanoTime);
     node.getCausalState().setTickListener(tickRecorder);
+    node.getCausalState().setRevocationListener(transport::requestStreamPoll);
     edgeStream = node.detachStream();
     transport.splitThreads(edgeStream, context.controlLoop(), context.memory());
     MeshReader reader =

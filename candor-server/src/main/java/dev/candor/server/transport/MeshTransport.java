@@ -264,8 +264,17 @@ public final class MeshTransport implements Network, Executor, AutoCloseable {
 
   /** Causes a poll on the mesh thread, unless that has stopped. Thread-safe. */
   public void requestPoll() {
+    executeUnlessClosed(this, () -> {});
+  }
+
+  /** As {@link #requestPoll}, for the stream after {@link #splitThreads}. */
+  public void requestStreamPoll() {
+    executeUnlessClosed(loop, mesh.driver()::requestPoll);
+  }
+
+  private static void executeUnlessClosed(Executor executor, Runnable task) {
     try {
-      execute(() -> {});
+      executor.execute(task);
     } catch (RejectedExecutionException e) {
       // The node is closed, and so is its client port.
     }

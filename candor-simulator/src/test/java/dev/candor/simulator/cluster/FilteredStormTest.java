@@ -131,8 +131,19 @@ class FilteredStormTest {
     return "/storm/" + (index * BATCH_COUNT + batch);
   }
 
-  private static void startRead(SimulatedEdge edge, String key) {
-    edge.readKeys(new ReadRequest(List.of(key), List.of()), _ -> {});
+  /** The holder of a slot gives a key an entry only at its second read. */
+  private void startRead(SimulatedEdge edge, String key) {
+    ReadRequest request = new ReadRequest(List.of(key), List.of());
+    edge.readKeys(request, _ -> {});
+    for (int count = 1; count <= 2; count++) {
+      region.scheduler.scheduleAfter(
+          count * 200L * MILLISECOND,
+          () -> {
+            if (edge.getNode().getSlotLogs().findLog(0) != null) {
+              edge.readKeys(request, _ -> {});
+            }
+          });
+    }
   }
 
   /** Returns the value of a hit, -1 for a hit of an absent key, or 0. */
