@@ -22,4 +22,6 @@ The same holds for a session's start, which has seen no invalidation. For lack o
 **Tests.** In `PostgresUnreportedChangesIT`, `loadedPartitionThatIsAttachedAndDroppedWithoutEventTriggersUnobservedWithholdsItsTable` was expected to fail. It now waits 150 ms after the DDL of its set-up, which would otherwise explain the invalidation.
 `invalidationOfAPartitionedTableWithAnotherCauseCopiesNothing` covers the other side, and `loadedPartitionThatIsAttachedAndDroppedBesideOtherDdlWithholdsItsTable` is expected to fail.
 
+On real processes with PostgreSQL 18, the reproduction showed no torn snapshot in 78 attachments of 12 ms, against 6 of 81 before. Beside writes, about 125 harmless statements of 22 kinds caused no copy, on 17.5 and on 18. They included ANALYZE, VACUUM, REINDEX, GRANT and new partitions.
+
 **Cost.** From version 17, one prepared statement for each partitioned table, and one more round trip after each invalidation. Harmless DDL on a parent with `event_triggers = off` now causes a copy.
