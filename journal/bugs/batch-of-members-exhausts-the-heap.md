@@ -17,6 +17,6 @@ Rows that are members of a route's collection were not weighed at all, and now a
 
 **Cost.** With 1 GiB, a batch may have 115,000 members. Larger ones into a few small collections worked before, and must now be split.
 
-**Still open.** A batch is one commit, and rows from PostgreSQL wait behind it, and their fences with them. 900,000 plain lines took 2.1 s, and refused such a shard for 0.9 s. `SequencerTest.sourcesRowsAreStoredWithinALeaseBesideALongCommitOfABatch` is expected to fail.
+**Later.** A batch is one commit, and rows from PostgreSQL wait behind it, and their fences with them. 900,000 plain lines took 2.1 s, and refused such a shard for 0.9 s. Such a batch [now gets 413](long-batch-delayed-the-fences.md).
 
 **Independent test.** A model that wrote none of the fix read it and its tests, and found no defect. It sent no batch of its own.

@@ -12,8 +12,7 @@
 
 **Cost.** An edge of a shared process refuses a snapshot that exceeds its part, even while the others are idle.
 
-**Still open.** The fractions add up to more than 1, which `HeapSizeTest.allSharesTogetherFitTheHeap` shows as an expected failure. Lowering them lowers documented limits, and has not been tried.
-The connection limit, the mesh's send buffers and the admin port are not divided. An origin's fractions and the process's JWT cache are not in the table.
+**Later.** The fractions [added up to more than 1](memory-limits-exceeded-the-heap.md), and the connection limit and send buffers were not divided.
 
 ## Independent test
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.candor.core.node.Role;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapSizeTest {
   @Test
@@ -73,5 +75,20 @@ class HeapSizeTest {
 
     watches.release(watches.getUsedBytes());
     assertThat(bodies.getLimitBytes()).isEqualTo(HeapSize.DEFAULT.bytes() / 8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The table has only the default of transaction_buffer, which may be set to twice that",
+      withExceptions = AssertionError.class)
+  void originsSharesAndTheLargestTransactionBufferFitTheHeap() {
+    long reservedBytes =
+        Arrays.stream(HeapShare.values())
+            .filter(share -> share.role != Role.EDGE)
+            .mapToLong(HeapSize.DEFAULT::getReservedBytes)
+            .sum();
+    assertThat(reservedBytes + HeapSize.DEFAULT.getShareBytes(HeapShare.SOURCE_TRANSACTION))
+        .isLessThan(HeapSize.DEFAULT.bytes());
   }
 }

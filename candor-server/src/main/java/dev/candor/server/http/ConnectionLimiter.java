@@ -91,7 +91,7 @@ public final class ConnectionLimiter {
   /** The values of {@link #connectionsByClient} that were too large to be protected. */
   private List<ArrayDeque<Activity>> largeClients = List.of();
 
-  private long lastScanTick;
+  private long lastScanTick = -1;
   private long lastTickNanos = System.nanoTime();
 
   public ConnectionLimiter(int maxCount) {
