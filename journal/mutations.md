@@ -197,3 +197,15 @@ Each mutation failed these tests of `RejoinTest`.
 | A loss counts as accepted when there is no peer | `RecoveryGateTest.onlyVoterReportsALossOnlyOnAnOldDisk` |
 | A restored shard forgets what outranked it before it served | `ReplicaGossipTest.restoredShardOvertakesALaterVersionOnlyOnceItServes` |
 | In the model, calls carry no set, or learners count | `ReplicaSetModelTest.modelDetectsAShortcut` requires a violation of each |
+
+## Routes of other nodes, lookups and late purges
+
+| Mutation | Test that failed |
+| --- | --- |
+| Other nodes' restrictions are ignored | three cases of `AccessControlTest`, such as `routeThatHalfOfTheOriginsHaveMadePrivateNeedsItsJwt` |
+| An edge without pushes counts the origins that it hears | `RouteGossipTest.formerSubscriberThatProbesOneOriginCopiesTheCountOfAll` |
+| A render waits for no lookup | `UpstreamAddressTest.renderRightAfterAMoveUsesTheNewAddress` |
+| No purge follows a lost response's timeout | `PurgeClientTest.lostResponseIsPurgedAtDoublingIntervalsAfterItsTimeout` |
+| A replica keeps its memory after a long suspend | `LongSuspendTest.replicasThatMayBeRestoredWaitForTheThird` |
+| A stamp from the future leaves the clock as it is | `ClockFreezeTest.edgeRefusesAtOnceIfBothClocksStopped` |
+| A watch ignores absent members | `WatchTest.onlyAnOlderCollectionThatListsAKeyWhichWasReadAsAbsentIsSkipped` |
