@@ -56,7 +56,7 @@ class SequencerTest {
         new ShardContext(
             0,
             OriginNodeTest.TOPOLOGY,
-            null,
+            new DependencyCheckerTest.RecordingNetwork(),
             null,
             clock,
             () -> new WriteIndexes(0, 1, new HeapSize(1 << 20)),
