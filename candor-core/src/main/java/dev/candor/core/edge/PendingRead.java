@@ -5,6 +5,7 @@ import dev.candor.client.VersionVector;
 import dev.candor.core.cache.Entry;
 import dev.candor.core.cache.EntryBudget;
 import dev.candor.core.cache.EntryStore;
+import dev.candor.core.cache.HeldVersion;
 import dev.candor.core.causal.CausalState;
 import dev.candor.core.causal.CommitCut;
 import dev.candor.core.causal.ShardStream;
@@ -331,7 +332,7 @@ final class PendingRead {
   }
 
   private void fetchEntry(Input input, long nowNanos) {
-    Entry held = context.store.getNewest(input.key);
+    HeldVersion held = context.store.findNewest(input.shard, input.key);
     fetchCount++;
     context.fetcher.fetch(
         new FetchRequest(input.key, input.shard, input.requiredTick, isSnapshot(), deadlineNanos),
@@ -345,7 +346,7 @@ final class PendingRead {
           } else if (entry == null) {
             phase = Phase.CHOOSE_TICKS;
             retryNanos = fetchedNanos + RETRY_DELAY_NANOS;
-          } else if (held == null || !held.getVersion().equals(entry.getVersion())) {
+          } else if (held == null || !held.version().equals(entry.getVersion())) {
             source = ReadResult.Source.MISS;
           } else if (source == ReadResult.Source.HIT) {
             source = ReadResult.Source.REVALIDATED;

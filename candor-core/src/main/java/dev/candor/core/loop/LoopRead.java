@@ -324,6 +324,9 @@ final class LoopRead {
       installs.addHeld(input.key, input.getChain(), held, cached != null, nowNanos);
       return null;
     }
+    if (cached == null && held != null) {
+      input.cachedVersion = held.value().version();
+    }
     return cached == null || LoopMessage.Answer.canCarry(input.key, cached.getValue())
         ? Step.FETCH
         : Step.DELEGATE;

@@ -26,7 +26,7 @@ final class ReadInput {
   @Nullable Value value;
   long currentThrough;
 
-  /** The outdated version in the cache. An answer that confirms it is a revalidation. */
+  /** The outdated version in the cache or a log. An answer that confirms it is a revalidation. */
   @Nullable Version cachedVersion;
 
   /** The install that the read has waited for. It waits for no second one. */
