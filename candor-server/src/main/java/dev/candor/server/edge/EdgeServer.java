@@ -120,7 +120,7 @@ public final class EdgeServer implements ManagedNode {
             context.access(),
             context.memory().createBudget(HeapShare.WATCHES),
             contentHandler);
-    handler = new ReplaceableHandler(watchHandler);
+    handler = new ReplaceableHandler(watchHandler, keyHandler.getMetrics()::recordShed);
     prepareHandlers(config.routes()).run();
     EdgeMetrics.register(context.metrics(), node, cache, context.clock());
     EdgeMetrics.registerSettings(context.metrics(), config.region(), this::getConfiguration);

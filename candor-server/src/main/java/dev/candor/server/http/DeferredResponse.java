@@ -20,6 +20,9 @@ public final class DeferredResponse implements Executor {
   /** What the queue counts for this response. */
   int queuedBytes;
 
+  /** The unwritten {@link FloodRefusals} that this element stands for, or 0. */
+  long refusalCount;
+
   private final DirectQueue queue;
 
   DeferredResponse(DirectQueue queue, byte[] requestBytes, long startNanos) {
@@ -59,6 +62,6 @@ public final class DeferredResponse implements Executor {
   }
 
   boolean isComplete() {
-    return encoded != null || exchange != null;
+    return encoded != null || exchange != null || refusalCount > 0;
   }
 }

@@ -29,6 +29,7 @@ final class DirectQueue {
   private final Channel channel;
   private final ByteBudget budget;
   private final ReadAdmission.Share share = new ReadAdmission.Share();
+  private @Nullable ReadAdmission admission;
   private final ArrayDeque<DeferredResponse> responses = new ArrayDeque<>(1);
   private final Runnable writeTask = this::runScheduledWrite;
   private int queuedBytes;
@@ -56,10 +57,33 @@ final class DirectQueue {
     return responses.size() < HttpOptions.MAX_PIPELINED_REQUESTS && tryReserve(0);
   }
 
+  /** Returns whether each request needs {@link #tryAdmit}, and is otherwise refused. */
+  boolean isShedding() {
+    return admission != null && admission.isShedding(share);
+  }
+
+  /** Records that the connection's input is overdue in its socket. */
+  void recordOverdue(long nowNanos) {
+    getAdmission().recordOverdue(share, nowNanos);
+  }
+
+  /** Queues a refusal unless the connection's share and its pipeline have room for a request. */
+  boolean tryAdmit(long nowNanos) {
+    if (getAdmission().tryAdmit(share, isEmpty() || hasCapacity(), nowNanos)) {
+      return true;
+    }
+    if (isEmpty() || responses.getLast().refusalCount == 0) {
+      responses.add(new DeferredResponse(this, NO_REQUEST, 0));
+    }
+    responses.getLast().refusalCount++;
+    scheduleWrite();
+    return false;
+  }
+
   /** Returns null if the event loop is overloaded, and this connection has had its share. */
   @Nullable DeferredResponse tryDefer(DirectRequest request) {
     long nowNanos = System.nanoTime();
-    if (!DirectBuffers.getCurrent().getAdmission(getEventLoop()).tryAdmit(share, nowNanos)) {
+    if (!isShedding() && !getAdmission().tryAdmit(share, true, nowNanos)) {
       return null;
     }
     DeferredResponse response = new DeferredResponse(this, request.copyBytes(), nowNanos);
@@ -127,6 +151,8 @@ final class DirectQueue {
         exchange.release();
       } else if (first.encoded != null) {
         writeEncodedResponses();
+      } else if (first.refusalCount > 0) {
+        writeRefusals(first);
       } else {
         break;
       }
@@ -167,6 +193,22 @@ final class DirectQueue {
       output.writeBytes(removeFirst().encoded);
     }
     connection.writeEncoded(output);
+  }
+
+  private void writeRefusals(DeferredResponse first) {
+    int count = (int) Math.min(first.refusalCount, FloodRefusals.MAX_COUNT);
+    first.refusalCount -= count;
+    if (first.refusalCount == 0) {
+      removeFirst();
+    }
+    connection.writeEncoded(FloodRefusals.sliceResponses(count));
+  }
+
+  private ReadAdmission getAdmission() {
+    if (admission == null) {
+      admission = DirectBuffers.getCurrent().getAdmission(getEventLoop());
+    }
+    return admission;
   }
 
   private DeferredResponse removeFirst() {

@@ -3,6 +3,7 @@ package dev.candor.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.charset.StandardCharsets;
@@ -51,6 +52,13 @@ public final class DirectResponse {
 
   public static byte[] encodeFragment(String text) {
     return text.getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  /** Encodes the status line and the fields. */
+  public static byte[] encodeHead(HttpResponse head) {
+    StringBuilder text = new StringBuilder("HTTP/1.1 " + head.status() + "\r\n");
+    head.headers().forEach(field -> text.append(field.getKey() + ": " + field.getValue() + "\r\n"));
+    return encodeFragment(text.toString());
   }
 
   public DirectResponse append(byte[] fragment) {
@@ -116,6 +124,11 @@ public final class DirectResponse {
 
   public boolean isFinished() {
     return encoded != null || queuedBytes != null || streamBody != null;
+  }
+
+  /** Returns whether earlier responses of this HTTP/1.1 connection are still queued. */
+  public boolean followsQueued() {
+    return mustWait && canDefer();
   }
 
   /** Returns false for HTTP/2, where a response that is not finished at once needs an exchange. */

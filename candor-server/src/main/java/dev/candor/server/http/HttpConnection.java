@@ -123,7 +123,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns whether there is room for a further direct response. */
   boolean hasDirectCapacity() {
-    return channel.isWritable() && (directQueue.isEmpty() || directQueue.hasCapacity());
+    return channel.isWritable()
+        && (directQueue.isEmpty() || directQueue.isShedding() || directQueue.hasCapacity());
   }
 
   /** Stops reading, and runs {@code resumption} once there is room for a direct response. */

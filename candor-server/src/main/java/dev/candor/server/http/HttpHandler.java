@@ -25,6 +25,9 @@ public interface HttpHandler {
   /** Shows the port's outermost handler the exchange that completes a {@link DeferredResponse}. */
   default void observeDeferred(HttpExchange exchange, long startNanos) {}
 
+  /** Counts requests that were refused as {@code overloaded} without reaching this handler. */
+  default void recordShedRequests(int count) {}
+
   /**
    * Returns the clock of {@link HttpExchange#getArrivalNanos}, or null if the handler needs none.
    */

@@ -36,6 +36,11 @@ public final class PathCheck implements HttpHandler {
   }
 
   @Override
+  public void recordShedRequests(int count) {
+    next.recordShedRequests(count);
+  }
+
+  @Override
   public @Nullable LongSupplier getArrivalClock() {
     return next.getArrivalClock();
   }

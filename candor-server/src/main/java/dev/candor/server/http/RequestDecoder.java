@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -31,11 +32,19 @@ final class RequestDecoder extends HttpRequestDecoder {
    */
   private static final int PIPELINED_READ_COUNT = 8;
 
+  /** The same while it sheds, so that its socket is read empty. */
+  private static final int SHEDDING_READ_COUNT = 32;
+
   private final HttpConnection connection;
   private final HttpHandler handler;
   private int fieldCount;
   private final Runnable resumption = this::resumeDecoding;
   private @Nullable ChannelHandlerContext pausedContext;
+
+  /** Null until the connection has pipelined a request. */
+  private @Nullable SocketBacklog backlog;
+
+  private int readCount = 1;
   private boolean atMessageStart = true;
   private boolean wasDirect;
   private boolean isInputEnding;
@@ -100,8 +109,12 @@ final class RequestDecoder extends HttpRequestDecoder {
       return false;
     }
     DirectQueue queue = connection.getDirectQueue();
+    long nowNanos = backlog == null && !queue.isShedding() ? 0 : System.nanoTime();
+    if (backlog != null && context.channel().isWritable() && backlog.checkOverdue(nowNanos)) {
+      queue.recordOverdue(nowNanos);
+    }
     if (!connection.hasDirectCapacity()) {
-      return !queue.isEmpty() && tryPause(context, input);
+      return (!queue.isEmpty() || queue.isShedding()) && tryPause(context, input);
     }
     DirectBuffers buffers = DirectBuffers.getCurrent();
     int length = Math.min(input.readableBytes(), DirectBuffers.MAX_INPUT_BYTES);
@@ -110,10 +123,18 @@ final class RequestDecoder extends HttpRequestDecoder {
     buffers.request.setRemoteAddress((InetSocketAddress) context.channel().remoteAddress());
     boolean isFlushDue = false;
     int offset = 0;
+    int requestCount = 0;
+    int shedCount = 0;
     do {
       int end = buffers.request.parse(offset);
       if (end == DirectRequest.NOT_ACCEPTED) {
         break;
+      }
+      requestCount++;
+      if (queue.isShedding() && !queue.tryAdmit(nowNanos)) {
+        shedCount++;
+        offset = end;
+        continue;
       }
       DirectResponse response = buffers.response;
       response.reset(context.alloc(), buffers.request, queue);
@@ -146,18 +167,40 @@ final class RequestDecoder extends HttpRequestDecoder {
     if (isFlushDue) {
       context.flush();
     }
-    if (input.isReadable()
-        && !queue.isEmpty()
-        && context.channel().config().getRecvByteBufAllocator()
-            instanceof MaxMessagesRecvByteBufAllocator allocator) {
-      allocator.maxMessagesPerRead(PIPELINED_READ_COUNT);
+    if (shedCount > 0) {
+      handler.recordShedRequests(shedCount);
+    }
+    if (requestCount > 1) {
+      adaptToPipelining(context, input.isReadable() && !queue.isEmpty());
     }
     return true;
+  }
+
+  private void adaptToPipelining(ChannelHandlerContext context, boolean hasQueuedMisses) {
+    if (backlog == null
+        && connection.getServer().getOptions().hasShortReads()
+        && context.channel() instanceof EpollSocketChannel socket) {
+      backlog = new SocketBacklog(() -> UnreadBytes.countBytes(socket), System::nanoTime);
+      context.pipeline().addFirst(backlog);
+    }
+    int count =
+        connection.getDirectQueue().isShedding()
+            ? SHEDDING_READ_COUNT
+            : hasQueuedMisses || readCount > 1 ? PIPELINED_READ_COUNT : 1;
+    if (count != readCount
+        && context.channel().config().getRecvByteBufAllocator()
+            instanceof MaxMessagesRecvByteBufAllocator allocator) {
+      readCount = count;
+      allocator.maxMessagesPerRead(count);
+    }
   }
 
   private boolean tryPause(ChannelHandlerContext context, ByteBuf input) {
     if (isInputEnding || input.readableBytes() > MAX_PAUSED_BYTES) {
       return false;
+    }
+    if (backlog != null) {
+      backlog.recordPause();
     }
     pausedContext = context;
     connection.pauseDecoder(resumption);

@@ -65,6 +65,11 @@ public final class RequestObserver implements HttpHandler {
   }
 
   @Override
+  public void recordShedRequests(int count) {
+    next.recordShedRequests(count);
+  }
+
+  @Override
   public @Nullable LongSupplier getArrivalClock() {
     return next.getArrivalClock();
   }

@@ -126,7 +126,7 @@ class DirectQueueTest implements HttpHandler {
         .collect(Collectors.joining());
   }
 
-  private static void completeWithPath(DeferredResponse deferred) {
+  static void completeWithPath(DeferredResponse deferred) {
     deferred.execute(
         () ->
             deferred.tryComplete(

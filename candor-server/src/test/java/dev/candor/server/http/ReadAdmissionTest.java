@@ -27,7 +27,37 @@ class ReadAdmissionTest {
     assertThat(runIteration(64, 100)).isBetween(64 * 50, 64 * 90);
     assertThat(nowNanos - startNanos).isLessThan(2 * ReadAdmission.TARGET_NANOS);
     assertThat(runIteration(64, 10)).isZero();
+    nowNanos += ReadAdmission.WINDOW_NANOS;
     assertThat(runIteration(64, 200)).isZero();
+  }
+
+  @Test
+  void iterationThatOutgrowsALongOneIsCutShort() {
+    runIteration(512, 20);
+    long startNanos = nowNanos;
+    assertThat(runIteration(512, 200)).isGreaterThan(512 * 100);
+    assertThat(nowNanos - startNanos).isLessThan(2 * ReadAdmission.GROWN_ITERATION_NANOS);
+    assertThat(admission.isShedding(shares.get(511))).isTrue();
+  }
+
+  @Test
+  void connectionShedsOnlyBesideAnotherOverdueOne() {
+    admission.recordOverdue(shares.get(0), nowNanos);
+    admission.recordOverdue(shares.get(0), nowNanos);
+    assertThat(admission.isShedding(shares.get(0))).isFalse();
+    admission.recordOverdue(shares.get(1), nowNanos);
+    assertThat(shares.subList(0, 3)).map(admission::isShedding).containsExactly(false, true, false);
+  }
+
+  @Test
+  void refusedBurstsDoNotSustainAFloodOnAMostlyIdleLoop() {
+    admission.recordOverdue(shares.get(0), nowNanos);
+    admission.recordOverdue(shares.get(1), nowNanos);
+    for (int burst = 0; burst < 5; burst++) {
+      runIteration(8, 600);
+      nowNanos += 100 * MILLISECOND;
+    }
+    assertThat(runIteration(8, 600)).isZero();
   }
 
   @Test
@@ -62,7 +92,7 @@ class ReadAdmissionTest {
     int refusedCount = 0;
     for (ReadAdmission.Share share : shares.subList(0, connectionCount)) {
       for (int index = 0; index < missesPerConnection; index++) {
-        boolean isAdmitted = admission.tryAdmit(share, nowNanos);
+        boolean isAdmitted = admission.tryAdmit(share, true, nowNanos);
         nowNanos += isAdmitted ? missNanos : missNanos / 10;
         refusedCount += isAdmitted ? 0 : 1;
       }

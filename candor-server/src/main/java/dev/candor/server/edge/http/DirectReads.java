@@ -111,6 +111,9 @@ record DirectReads(
       metrics.recordServed(ReadResult.Source.HIT);
       ValueEncoder.encodeValue(
           key, value, compressedValues, ReadResult.Source.HIT, request, response);
+    } else if (tags == null && response.followsQueued()) {
+      // An exchange would take the rest of the pipeline with it, where a flood is not shed.
+      deferRead(new ReadRequest(List.of(key), after), false, response);
     }
   }
 

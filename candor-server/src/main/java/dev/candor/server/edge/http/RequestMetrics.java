@@ -50,6 +50,12 @@ public final class RequestMetrics {
     Objects.requireNonNull(refusedByCause.get(cause)).inc();
   }
 
+  /** Counts the requests that a flooded connection has shed. */
+  public void recordShed(int count) {
+    refused.inc(count);
+    Objects.requireNonNull(refusedByCause.get(ReadResult.Cause.OVERLOADED)).inc(count);
+  }
+
   /** {@code staleCause} is null for watches that the edge keeps fresh. */
   void recordHeartbeats(int watchCount, ReadResult.@Nullable Cause staleCause) {
     if (staleCause == null) {

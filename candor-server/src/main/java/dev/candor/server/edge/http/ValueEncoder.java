@@ -12,7 +12,6 @@ import dev.candor.server.http.EntityTags;
 import dev.candor.server.http.ValueResponses;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.EnumMap;
 import java.util.List;
@@ -34,7 +33,7 @@ final class ValueEncoder {
       encodeStarts(HttpResponseStatus.NOT_FOUND);
   private static final byte[] OVERLOADED_BODY =
       ByteBufUtil.getBytes(EdgeHandler.OVERLOADED.content());
-  private static final byte[] OVERLOADED_START = encodeHead(EdgeHandler.OVERLOADED);
+  private static final byte[] OVERLOADED_START = DirectResponse.encodeHead(EdgeHandler.OVERLOADED);
   private static final byte[] INPUTS =
       DirectResponse.encodeFragment("\r\n" + CandorHeaders.INPUTS + ": ");
   private static final byte[] JSON_TYPE =
@@ -139,11 +138,5 @@ final class ValueEncoder {
                       status, CandorHeaders.CACHE_STATUS, EdgeHandler.getCacheStatus(source))));
     }
     return starts;
-  }
-
-  private static byte[] encodeHead(HttpResponse head) {
-    StringBuilder text = new StringBuilder("HTTP/1.1 " + head.status() + "\r\n");
-    head.headers().forEach(field -> text.append(field.getKey() + ": " + field.getValue() + "\r\n"));
-    return DirectResponse.encodeFragment(text.toString());
   }
 }
