@@ -238,3 +238,8 @@ No other promise was violated. The median read is slower, which fits batched pol
 
 A storm fills the hosts at both ends, and 0.11.0 changed the fill path's controllers and the write path without a timing. **Where does a storm's CPU time go on separate machines, at an edge host and at a replicated origin host, and do cheaper storms then pass at 191 edges a host?**
 One machine shows neither the packets' cost nor the hypervisor's. Two small fleets run side by side: the region of the first step, and three origin hosts with four shards of three replicas, which feed 30 regions of two edges. The latter have the load of three of Rosk's 45 origin hosts.
+
+## The full-size plan, rehearsed
+
+The full size costs 34 core-hours a minute, so its commands must work at the first attempt. **Does `candor-bench/fleet/full-size` run its whole plan unattended: at the real density in one region, and on the real number of machines?**
+The first part uses the two small fleets above. The second needs 256 machines on eight sites, of one core each.
