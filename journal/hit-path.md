@@ -119,5 +119,41 @@ Under ZGC it was 342 B. Keeping the fields of the value and its version in the e
 ## Not tried
 
 - `sendfile` from a memory file for large bodies. nginx copies no body, and Candor copies it twice.
-- A direct path for HTTP/2, whose hits go through Netty's message objects. With four streams per
+- A direct path for HTTP/2 was [built later](http2-hits.md). Without it and with four streams per
   connection a hit cost 29 µs, against 34 µs for HTTP/1.1 over TLS (busy, one run each).
+
+## The search for a regression since 0.6.0
+
+0.6.0 had measured 1.35 to 1.53 times nginx, and later builds 1.2 to 1.3, in different runs. **Side by side, no regression shows.**
+All servers ran at once, and took turns on one core for rounds of 1 s, with `wrk` on two others: 96 connections, 1,000 keys of 1 KiB, cleartext. The machine had a load of 25 to 45.
+Each edge also had a page route. The figures are medians of the CPU time for a hit in us, and one server's rounds vary by up to 80%.
+
+| Set of processes | Rounds | 0.6.0 | 0.10.0 | 0.11.0 | `ca163b11` | nginx | Fixed reply in C |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| First, keys | 9 | 12.9 | 13.0 | 13.4 | | 18.5 | 8.0 |
+| First, keys, later | 12 | 12.2 | 11.0 | 12.5 | | 16.4 | 7.6 |
+| First, pages | 5 | 14.0 | 13.9 | 14.2 | | | |
+| Second, keys | 11 | 13.8 | 14.2 | | 13.9 | 17.8 | 8.1 |
+| Second, pages | 7 | 11.6 | 13.0 | | 11.8 | 17.1 | |
+
+0.6.0 itself had 1.26 to 1.44 times nginx's rate here, so the ratio moves with the run, and not with the version. User code had 35% of the samples in 0.6.0, 31% in 0.10.0 and 29% in 0.11.0.
+The checks that 0.11.0 added (`PathCheck`, and `BodyPolicy` with its prefix comparisons) had 4 of 7,963 samples.
+
+### Why twice nginx is out of reach
+
+The C program calls `epoll_wait`, `recv` and `send`, and parses nothing. It takes 7.6 to 8.1 us, 98% of it in the kernel, and reaches 2.1 to 2.2 times nginx's rate (1.9 in one noisier set). Twice nginx leaves under 1 us for everything else.
+With io_uring, multishot receives and one submission for each batch, it took the same 7.6 us.
+
+| Part of a hit in 0.11.0 | Share | us of 12.5 |
+| --- | --- | --- |
+| `send`, which on loopback also runs the client's TCP input; waking the client is 13% of the hit | 58% | 7.2 |
+| `recv` and `epoll_wait` | 13% | 1.6 |
+| Netty's transport and pipeline, JNI and the parser | 11% | 1.4 |
+| The cache lookup and the read rule, mostly cache misses | 4.4% | 0.6 |
+| Encoding the head, and copying the body | 3.5% | 0.4 |
+| Routing, access checks, metrics and clocks | 4.2% | 0.5 |
+| The stream's threads and the collector | 6% | 0.8 |
+
+**With no user time at all, the edge would reach about 1.9 times nginx.** Removing all of Candor's handlers would give 1.5. No single Java method has 2%, so none was tuned.
+
+Deferred flushes were tried again, this time with a ring of small buffers that stay in the cache, to save wake-ups of the client. Batches of 8 and 32 took 0.99 and 0.97 of the CPU time in nine rounds, which is noise. They were dropped.

@@ -49,6 +49,14 @@ The HTTP and read threads cost 63 to 89 us against 75 to 139, and ZGC 24 to 53 u
 
 The system calls alone would allow about three times nginx, so twice leaves some 15 us for everything else. Caching parsed `Cache-Control` and `Date` values, sharing equal field strings, loops in place of streams and keeping no response head for a page that was read once cut the storage policy from 4.6% to 1.9% of the profile. The gain in throughput was within the noise. Reaching the target needs pages outside the Java heap and a proxy path without message objects. Neither was built.
 
+### Sharing wake-ups
+
+At `a2dc0f82`, a warm miss of a 1 KiB page took about 100 us on one busy core: the HTTP loop 58%, the control thread 20% and the collector 13%. The kernel had 34% of it all, with 2.5 context switches a miss. No Java method had 2%.
+`measure.py pages` gave only 0.24 to 0.35 times nginx on three busy cores, with a profiler attached and some code not fully compiled.
+
+An HTTP loop that woke the control thread only at the end of its iteration had 1.7 switches. In six alternating rounds it took 0.93 of the CPU time (79 to 119 us, against 76 to 154), which is within the noise, so it was dropped.
+Twice nginx needs under 50 us. That takes a render without the control thread and without Netty's message objects, which was not built.
+
 ### No fill for a new path
 
 Each first read of a page fetched its path's purge key after the render, which loopback hides: it is a round trip to that shard. The edge can compute the key's ID, and its recent deltas show whether that ID changed since the render began, so `PathEntries` now answers without the origin. Tags still need a fill, because `Candor-Version` shows their versions.

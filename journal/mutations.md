@@ -209,3 +209,12 @@ Each mutation failed these tests of `RejoinTest`.
 | A replica keeps its memory after a long suspend | `LongSuspendTest.replicasThatMayBeRestoredWaitForTheThird` |
 | A stamp from the future leaves the clock as it is | `ClockFreezeTest.edgeRefusesAtOnceIfBothClocksStopped` |
 | A watch ignores absent members | `WatchTest.onlyAnOlderCollectionThatListsAKeyWhichWasReadAsAbsentIsSkipped` |
+
+## HTTP/2 hits and snapshot texts
+
+| Mutation | Test that failed |
+| --- | --- |
+| A direct hit does not debit the connection's window | `Http2StreamsTest.directHitsStayWithinTheConnectionWindow` |
+| It ignores its stream's window | `Http2StreamsTest.hitStaysWithinItsStreamWindow` |
+| A field may hold a carriage return | `Http2HeadsTest.leavesRequestsThatHttp1WouldReadDifferentlyToAnExchange` |
+| A cached text ignores the version | `SnapshotCodecTest.cachedTextsKeepKeysAndVersionsApart` |

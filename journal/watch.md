@@ -21,6 +21,32 @@ A refusal is a `stale` event in a 200, because `EventSource` does not reconnect 
 
 On an idle machine, events arrived 3.8 to 4.3 ms after the write's acknowledgement at the median, and 11.0 to 13.9 ms at p99 (six rounds; 0.69 to 0.83 cores). One key that all 10,000 watch was not measured: its sends alone would take about 100 ms of processor time.
 
+## Heartbeats in the way of events
+
+With renewals, 10,000 watchers got about 40,000 heartbeats a second. They took 73% of the edge's CPU time, and `writev` alone 60%. Thousands became due in one poll, which sent them all before any event or other request.
+The earlier benchmark could not tell that from the lag of its own client, so `watchers.py` replaces it and takes the kernel's receive timestamps.
+
+The floor for an event is the poll of up to 5 ms, a fill, and 100 sends of about 15 us. The edge had one core of a busy machine, and each row is one run of three rounds:
+
+| Change | p50, ms | p99, ms | Events in 5 s |
+| --- | --- | --- | --- |
+| None | 45, 10, 8.0 | 277, 114, 110 | 5,500 to 9,400 |
+| An event shares a send with its heartbeat, and a renewal restarts the 500 ms interval | 13, 13, 16 | 190, 57, 74 | 10,400 to 14,600 |
+| And each heartbeat is a task of its own (`HeartbeatQueue`) | 7.0, 7.3, 7.6 | 14, 20, 26 | 23,000 to 24,500 |
+
+The two parts of the second row were not timed apart. A task sends one heartbeat because Netty checks its time quantum only every 64 tasks.
+
+The first version also moved the check of the token into that task. A watch with an expired token then started a read before it ended, which `WatchLoopTest` caught. The check is back in the poll, so its 500 ms do not depend on the queue.
+
+Three alternating runs, at a load of about 45 on 32 cores:
+
+| p99 of each round, ms | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 0.10.0 | 360, 315, 347 | 236, 154, 285 | 375, 175, 249 |
+| `ca163b11` | 22, 20, 19 | 18, 29, 13 | 27, 25, 15 |
+
+Five of nine rounds miss the target of 20 ms. The core is 76% to 98% busy, because a client's allowance for its round trip needs three heartbeats a second.
+
 ## Sending only changes
 
 One price change resent every key. With `changes`, the edge compares each watcher's last versions with the new ones, and watchers that hold the same list share one encoding. A slow client therefore gets one event that covers all it skipped.
