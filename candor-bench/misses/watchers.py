@@ -36,7 +36,7 @@ class Client:
 
     def connect_socket(self, url: str) -> socket.socket:
         address = urllib.parse.urlsplit(url)
-        connection = socket.create_connection((address.hostname, address.port))
+        connection = socket.create_connection((address.hostname, address.port or 80))
         connection.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.sockets[connection.fileno()] = connection
         self.poller.register(connection, select.EPOLLIN)
