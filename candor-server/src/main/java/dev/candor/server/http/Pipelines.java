@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
@@ -151,15 +152,7 @@ record Pipelines(ServerState server, HttpHandler handler) {
             .gracefulShutdownTimeoutMillis(server.getOptions().clientTimeout().toMillis())
             .build();
     ClientTimer timer =
-        new ClientTimer(
-            server.getOptions(),
-            channel,
-            () ->
-                codec.connection().numActiveStreams() > 0
-                    ? ClientTimer.Wait.HANDLER
-                    : channel.isWritable()
-                        ? ClientTimer.Wait.NEXT_REQUEST
-                        : ClientTimer.Wait.OUTPUT);
+        new ClientTimer(server.getOptions(), channel, () -> getHttp2Wait(channel, codec));
     ConnectionLimiter.Activity activity = ConnectionLimiter.findActivity(channel);
     if (activity != null) {
       codec
@@ -203,6 +196,17 @@ record Pipelines(ServerState server, HttpHandler handler) {
             new Http2MultiplexHandler(streamInitializer),
             new Http2Lifecycle());
     var _ = channel.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
+  }
+
+  /** A stream's timer cannot free a stalled socket, because its reset waits behind the output. */
+  private static ClientTimer.Wait getHttp2Wait(Channel channel, Http2FrameCodec codec) {
+    ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+    if (output != null && output.totalPendingWriteBytes() > 0) {
+      return ClientTimer.Wait.OUTPUT;
+    }
+    return codec.connection().numActiveStreams() == 0
+        ? ClientTimer.Wait.NEXT_REQUEST
+        : ClientTimer.Wait.HANDLER;
   }
 
   /** Handles the events of an HTTP/2 connection that belong to no stream. */

@@ -41,6 +41,7 @@ class Http2StreamsTest {
   @AutoClose private Credentials credentials;
   @AutoClose private SSLSocket socket;
   private final AtomicInteger directHitCount = new AtomicInteger();
+  private HttpServer server;
   private DataInputStream input;
 
   @BeforeEach
@@ -55,7 +56,7 @@ class Http2StreamsTest {
             directory.resolve("origin.key"),
             directory.resolve("ca.crt"));
     TestHandler handler = new TestHandler();
-    HttpServer server =
+    server =
         servers.startServer(
             new HttpOptions(
                 1, 64 << 20, Duration.ofSeconds(2), Duration.ofMinutes(1), certificate::newHandler),
@@ -176,6 +177,19 @@ class Http2StreamsTest {
     setStreamWindow(7);
     sendHead(1, "GET", "/hit");
     assertThat(readFrame(Http2FrameTypes.DATA)).isEqualTo(new Frame(Http2FrameTypes.DATA, 0, 1, 7));
+  }
+
+  /** The resets of the stalled streams cannot be sent either, so those streams stay open. */
+  @Test
+  void clientThatStopsReadingLosesItsConnection() throws Exception {
+    extendConnectionWindow(1 << 30);
+    for (int index = 0; index < HttpOptions.MAX_STREAMS_PER_CONNECTION; index++) {
+      sendHead(1 + 2 * index, "GET", "/image");
+    }
+    readFrame(Http2FrameTypes.DATA);
+    while (server.getConnectionCount() > 0) {
+      Thread.sleep(50);
+    }
   }
 
   /** Fails if a frame ends after {@code expectedCount} bytes. */
