@@ -15,8 +15,11 @@ final class SubscriberFilters {
   /** With fewer IDs in large rows, about 2 kB, a push is not worth a copy for each subscriber. */
   private static final int MIN_LARGE_ID_COUNT = 1_024;
 
-  /** The same for the steady stream of a packed host: a tenth of the reference's push. */
-  private static final int MIN_STEADY_BYTES = 3 << 10;
+  /**
+   * The same for the rows of a packed host's steady stream. Many idle shards reach it too, so that
+   * this code is compiled before the first load.
+   */
+  private static final int MIN_STEADY_ROW_COUNT = 32;
 
   private static final long NOT_FILTERED = -1;
 
@@ -47,8 +50,7 @@ final class SubscriberFilters {
     return rowCount <= DeltaFrame.MAX_ROW_COUNT
         && (largeIdCount >= MIN_LARGE_ID_COUNT
             || (intervalNanos >= Relay.MIN_MERGE_INTERVAL_NANOS
-                && rowCount > 0
-                && push.estimateBytes() >= MIN_STEADY_BYTES));
+                && rowCount >= MIN_STEADY_ROW_COUNT));
   }
 
   void applyUpdate(FilterUpdate update) {
