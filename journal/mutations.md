@@ -218,3 +218,20 @@ Each mutation failed these tests of `RejoinTest`.
 | It ignores its stream's window | `Http2StreamsTest.hitStaysWithinItsStreamWindow` |
 | A field may hold a carriage return | `Http2HeadsTest.leavesRequestsThatHttp1WouldReadDifferentlyToAnExchange` |
 | A cached text ignores the version | `SnapshotCodecTest.cachedTextsKeepKeysAndVersionsApart` |
+
+## Filtered pushes
+
+| Mutation | Test that failed |
+| --- | --- |
+| Opening a version leaves the filter | `FilteredRowTest.fillAfterTheListingRejectsRowsOfThatFilterForGood` |
+| Any present filter admits a row | the same |
+| A version is opened behind a filtered row | `FilteredRowTest.fillBehindAnAcceptedRowIsNotCachedEvenBeforeThatRowIsApplied` |
+| The holder of a slot has a filter | `FilteredRowTest.holderOfASlotHasNoFilter` |
+| A miss leaves the filter | `FilteredRowTest.missOnAnHttpLoopRevokesTheFilter` |
+| A rejected row is used | `LeafFilteringTest.rowOfARevokedFilterIsRequestedWhole` |
+| The receiver's run is not compared | `LeafFilteringTest.rowForAnEarlierRunOfThisEdgeIsIgnored` |
+| A filtered row is logged; or kept as a backfill | `LeafFilteringTest.followerGetsOnlyWholeRowsOfTheFilteredTicks` |
+| The parent ignores the IDs of small rows | `FrameFilterTest.filteredShardHasTheMergeOfItsRowsWithExactlyTheListedIds` |
+| A database's row loses its last ID | `FrameFilterTest.rowOfADatabaseKeepsOneIdToShowThatItHasChanges` |
+
+The four of `LeafFilteringTest` at first passed `FilteredStormTest`, whose simulated region never met those races.

@@ -72,7 +72,7 @@ Whole processes, alternately, with the push interval of both builds raised to th
 
 - 150 edges saturate these cores together with the origins and the profiler, so those runs gave profiles but no times.
 - TLS is already native, with records of the largest size, and took 4% of the process. The frame decoder's buffer copies were 1.6% of the process, and were left.
-- A filter of each leaf's cache at its parent is the only change that would remove the bytes. It touches the read rule, and was not built.
+- A filter of each leaf's cache at its parent is the only change that would remove the bytes. It touches the read rule, and was built [later](storm-filters.md).
 
 ## Not done
 
