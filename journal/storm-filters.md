@@ -84,4 +84,6 @@ A thread of its own for a gateway or a host's root was not tried. The steady cos
 
 ## Checks
 
+On the fleet, a relay that resumed from a pause threw once: a push omits a long gap, and the merge found the rows around it not contiguous. Such a push is now sent whole (`SubscriberFiltersTest`).
+
 `candor simulate --storms` adds large batches and idle edges, and passed 370 seeds, 200 of them with pages or databases. A scratch build that filters every push after 20 idle ticks passed 650. [Eleven mutations](mutations.md#filtered-pushes) each fail a test.

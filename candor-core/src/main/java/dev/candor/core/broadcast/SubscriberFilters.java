@@ -67,8 +67,11 @@ final class SubscriberFilters {
 
   /** Returns {@code push} without the IDs that the filters exclude, or null to send it whole. */
   @Nullable FilteredPush filterPush(Push push, Flush flush, long intervalNanos) {
-    // With few filters, a leaf would lose its log and save little.
-    if (filterCount <= versions.length / 4 || !isWorthFiltering(push, intervalNanos)) {
+    // With few filters, a leaf would lose its log and save little. A push omits a bulk row, so the
+    // rows around it have a gap.
+    if (filterCount <= versions.length / 4
+        || flush.hasBulkRow
+        || !isWorthFiltering(push, intervalNanos)) {
       return null;
     }
     long[] omittedCounts = new long[versions.length];

@@ -41,7 +41,8 @@ class LeafFilteringTest {
   private static final long EPOCH = 8;
   private static final KeySet OPEN_IDS = KeySet.of(7);
   private static final KeySet STORM_IDS = KeySet.of(IntStream.range(100, 2_100).toArray());
-  private static final List<Peer> MEMBERS = List.of(createEdge("a"), createEdge("b"), createEdge("c"));
+  private static final List<Peer> MEMBERS =
+      List.of(createEdge("a"), createEdge("b"), createEdge("c"));
   private static final Peer SELF =
       MEMBERS.stream().filter(edge -> findPosition(edge).depth() == 1).findAny().orElseThrow();
   private static final Peer PARENT = createEdge(findPosition(SELF).parents().getFirst().host());
@@ -59,7 +60,8 @@ class LeafFilteringTest {
     receive(PARENT, createPush(990, 1_000, KeySet.EMPTY));
     receive(PARENT, createPush(1_000, 1_010, STORM_IDS));
 
-    IdFilter filter = takeMessages(PARENT, FilterUpdate.class).getLast().changes().getFirst().filter();
+    IdFilter filter =
+        takeMessages(PARENT, FilterUpdate.class).getLast().changes().getFirst().filter();
     assertThat(filter.keyIds()).isEqualTo(OPEN_IDS);
     version = filter.version();
   }
@@ -130,7 +132,8 @@ class LeafFilteringTest {
   private Push createPush(long fromTick, long toTick, KeySet keyIds) {
     EpochChain chain = new EpochChain(1, List.of(new EpochChain.Link(EPOCH, 0, 0)));
     Delta delta =
-        new Delta(0, new Lineage(1, EPOCH, 0), fromTick, toTick, keyIds, Dependencies.NONE, nowNanos);
+        new Delta(
+            0, new Lineage(1, EPOCH, 0), fromTick, toTick, keyIds, Dependencies.NONE, nowNanos);
     return new Push(
         Lane.LIVE,
         TrafficKind.DELTA,
