@@ -1,10 +1,12 @@
 package dev.candor.cli.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.candor.checker.Promise;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,73 @@ class PostgresMisplacedRowsIT {
         assertThat(cluster.readKey("/items/3/%E2%89%92").body()).contains("misplaced");
       }
     }
+  }
+
+  /** A snapshot writes no fences, so its origin looks stopped to the other shard. */
+  @Test
+  void otherShardDoesNotEndASnapshotThatBlocksDdl() throws Exception {
+    try (var server = new PostgresServer()) {
+      TestDatabase even = server.createDatabase("even");
+      try (var cluster = startItemCluster(even, server.createDatabase("odd"))) {
+        delayReads(even, "repeatable read", 3);
+        cluster.nodes().getControl().pauseNode("origin-0");
+        even.execute(
+            """
+            SELECT pg_terminate_backend(active_pid, 30000) FROM pg_replication_slots WHERE database = 'even';
+            SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = 'even'
+            """);
+        cluster.nodes().getControl().resumeNode("origin-0");
+        lockDuringDelayedRead(even);
+
+        cluster.awaitFence();
+        assertThat(cluster.getCounter("snapshots")).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void scanForAStoppedOriginEndsWhenItBlocksDdl() throws Exception {
+    try (var server = new PostgresServer()) {
+      TestDatabase even = server.createDatabase("even");
+      try (var cluster = startItemCluster(even, server.createDatabase("odd"))) {
+        cluster.nodes().getControl().killNode("origin-0");
+        delayReads(even, "read committed", 600);
+
+        assertThatCode(() -> lockDuringDelayedRead(even)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  /**
+   * Makes the planner sleep in Candor's reads of {@code items} with {@code isolationLevel}. The
+   * sleep survives a cancellation, so only a termination releases the table earlier.
+   */
+  private static void delayReads(TestDatabase database, String isolationLevel, int seconds)
+      throws SQLException {
+    database.execute(
+        """
+        CREATE FUNCTION delay_read() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+        DECLARE deadline timestamptz = clock_timestamp() + interval '%ds';
+        BEGIN
+          WHILE current_setting('application_name') ~ ' (copy|scan)$'
+              AND current_setting('transaction_isolation') = '%s' AND clock_timestamp() < deadline LOOP
+            BEGIN PERFORM pg_sleep_until(deadline); EXCEPTION WHEN query_canceled THEN END;
+          END LOOP;
+          RETURN 0;
+        END$$;
+        CREATE INDEX ON items (id) WHERE id > delay_read()
+        """
+            .formatted(seconds, isolationLevel));
+  }
+
+  private static void lockDuringDelayedRead(TestDatabase database) throws SQLException {
+    await()
+        .atMost(PostgresCluster.TIMEOUT)
+        .until(
+            () ->
+                database.queryText("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                    != null);
+    database.execute("SET lock_timeout = '60s'; LOCK items");
   }
 
   private PostgresCluster startItemCluster(TestDatabase... databases) throws Exception {

@@ -106,7 +106,7 @@ final class OriginMonitor {
         } else {
           startScans();
           // The missing origin would end a scan that blocks the application's DDL.
-          CopyLocks.terminateBlockers(connection, database);
+          CopyLocks.terminateBlockingScans(connection, database);
         }
         Thread.sleep(POLL_INTERVAL);
       } while (isResponsible() && System.nanoTime() < deadlineNanos);

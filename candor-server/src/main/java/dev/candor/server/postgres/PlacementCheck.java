@@ -177,7 +177,7 @@ final class PlacementCheck {
       }
       var mapper =
           new RowMapper(new RowMapper.Context(0, _ -> 0, (_, _) -> {}), schema, keyColumns);
-      CopyLocks.markCopy(connection, database);
+      CopyLocks.markScan(connection, database);
       CopyOut copy = RowCopier.startCopy(connection, schema, keyColumns, whereClause.apply(schema));
       for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
         String key = mapper.findNewKey(Tuple.parseCopyLine(line, connection.getRowEncoding()));
