@@ -106,15 +106,14 @@ class WriteSafetyIT {
     String batch = formatLine(key, "2", "") + formatLine(cluster.findKey("/repeated", 0), "2", "");
     String putVersion = write(key, "1", "Idempotency-Key", "put");
     Node leader = findReplica(key, 200);
-    String batchVersions = getVersion(postBatch(leader, batch, "Idempotency-Key", "batch"));
+    String batchVersions = writeBatch(leader, batch, "Idempotency-Key", "batch");
     write(key, "3");
     cluster.getControl().killNode(leader.name());
 
     try {
       assertThat(write(key, "1", "Idempotency-Key", "put")).isEqualTo(putVersion);
       Node follower = findReplica(key, 307);
-      assertThat(getVersion(postBatch(follower, batch, "Idempotency-Key", "batch")))
-          .isEqualTo(batchVersions);
+      assertThat(writeBatch(follower, batch, "Idempotency-Key", "batch")).isEqualTo(batchVersions);
       assertThat(
               postBatch(follower, formatLine(key, "4", ""), "Idempotency-Key", "put").statusCode())
           .isEqualTo(422);
@@ -162,6 +161,18 @@ class WriteSafetyIT {
                     cluster.send(
                         "PUT", URI.create(findReplica(key, 200, 404).url() + key), value, headers),
                 response -> response.statusCode() == 204));
+  }
+
+  /** Repeats the batch after 503 and 504, whose {@code Candor-Version} can lack a shard. */
+  private static String writeBatch(Node origin, String body, String... headers) {
+    HttpResponse<String> response =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> postBatch(origin, body, headers),
+                attempt -> !List.of(503, 504).contains(attempt.statusCode()));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return getVersion(response);
   }
 
   private static String read(String key) {
