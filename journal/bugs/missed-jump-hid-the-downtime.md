@@ -21,3 +21,8 @@ Each matters only if no origin with current ticks is reachable.
 **Tests.** `DowntimeTicksTest.ticksCountTheDowntimeIfTheirLeadWasNotSaved` and `OriginNodeTest.ticksCountTheDowntimeOfAFailoverRightAfterAClockStep` were expected to fail. The helper that edits the offsets now keeps their file's time. `TickClockTest` covers the bounds, and 1,000 seeds of the simulator pass.
 
 **Cost.** One change of a file's time a second, without a sync. A file of 0.11.0 has an old time, so the first start after the upgrade skips up to 110 s, unless a replica serves. Each active client then repeats one attempt.
+
+## Independent test
+
+A model that wrote none of the fix read it, and upgraded and restarted single copies on real processes, which served at once. It did not force a missed jump there.
+The changed helper is as strict: the assertion is the same, and a file that lacks a jump was last compared before that jump.

@@ -22,3 +22,7 @@ An ID with every fence would shorten that second to 25 ms, for one more round tr
 **Tests.** `PostgresLossIT.restoreAndPromotionWhileNoOriginIsConnectedAreRefused` was expected to fail, and now also runs with reused IDs. `promotedStandbyThatLacksOnlyFencesNeedsNoOperator` covers the other side, and `CheckpointTest` the format.
 
 **Cost.** One rollback a second in `pg_stat_database`. The position's record grows by about 40 bytes, and by 120 while no row changes; 0.11.0 ignores them.
+
+## Independent test
+
+A model that wrote none of the fix ran three planned switchovers in a row on real processes with PostgreSQL 18, each after 4 s without a write, and with a write directly after the promotion. None needed an operator, and the new row was served after 1.5 s. It did not repeat the restores.

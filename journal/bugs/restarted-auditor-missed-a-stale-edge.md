@@ -11,3 +11,7 @@
 **Tests.** `AuditorIT.restartedAuditorCatchesAnEdgeThatWasAlreadyStale` was expected to fail. `CanaryKeysTest` has the groups and a late write.
 
 **Cost.** Two replacements of a small file in each round. The first run after the upgrade, or with another `--sample`, still starts afresh. The four key sets of earlier runs stay in the store.
+
+## Independent test
+
+A model that wrote none of the fix killed the auditor six times at random moments on real processes, and restarted it on the same directory. Each run started, and the report had no violation. It did not repeat the case of the stale edge.

@@ -16,3 +16,7 @@ Publishing each partition, so that a second entry fails, would leave detached pa
 **Test.** `PostgresUnreportedChangesIT.restrictedEntryOfAPartitionThatIsRemovedUnobservedHidesNoChange` was expected to fail, and now also covers `SET TABLE`.
 
 **Cost.** Installing the triggers again copies each partitioned table once.
+
+## Independent test
+
+A model that wrote none of the fix upgraded two shards from 0.11.0 node by node, on PostgreSQL 18 with a role that is no superuser. The former triggers refused nothing. Installing the new ones copied the partitioned table once, as the changelog says. Another application's publication of that table caused no copy.

@@ -17,3 +17,8 @@ Both are standbys that no origin has seen, for which `standbyWithoutASlotThatIsP
 **Tests.** `PhysicalSlotsTest`, and in `PostgresUnseenSuccessorIT`: `slotWithoutAPositionThatAppearsBetweenTwoSessionsRefusesTheShard` and `slotThatAdvancesWithinAShortPauseRefusesTheShard`. Both failed before.
 
 **Cost.** One more round trip for each fence, and two queries a second fewer. A slot that is created or advanced by a command during a gap refuses the shard until a client uses it, or its name is ignored. The checkpoint has a suffix with the names, which 0.11.0 ignores.
+
+## Independent test
+
+A model that wrote none of the fix ran it on real processes with PostgreSQL 18. These refused nothing, also after restarts of the origin and the database: another application's logical slot, a reserved physical slot, and `pg_basebackup --create-slot`.
+Three switchovers between two servers that each had a slot for the other needed no operator.

@@ -25,3 +25,8 @@ The same holds for a session's start, which has seen no invalidation. For lack o
 On real processes with PostgreSQL 18, the reproduction showed no torn snapshot in 78 attachments of 12 ms, against 6 of 81 before. Beside writes, about 125 harmless statements of 22 kinds caused no copy, on 17.5 and on 18. They included ANALYZE, VACUUM, REINDEX, GRANT and new partitions.
 
 **Cost.** From version 17, one prepared statement for each partitioned table, and one more round trip after each invalidation. Harmless DDL on a parent with `event_triggers = off` now causes a copy.
+
+## Independent test
+
+A model that wrote none of the fix ran about 35 harmless statements on a table with subpartitions, on real processes with PostgreSQL 18 and no concurrent writes. They included concurrent REINDEX, extended and restored statistics, foreign keys, REASSIGN OWNED, DDL that was rolled back or prepared, and TRUNCATE. None caused a copy or a refusal.
+The test's new wait leaves out DDL in the preceding 100 ms, but the test that is expected to fail covers that, so both together are as strict as before.

@@ -83,12 +83,12 @@ class PostgresMisplacedRowsIT {
       try (var cluster = startItemCluster(first, second, server.createDatabase("third"))) {
         cluster.nodes().getControl().killNode("origin-0");
         first.execute("INSERT INTO items VALUES (1), (2)");
-        awaitMisplacement(cluster, "/items/1", PostgresCluster.TIMEOUT);
-        awaitMisplacement(cluster, "/items/2", PostgresCluster.TIMEOUT);
+        awaitMisplacement(cluster, "/items/1", REPORT_TIMEOUT);
+        awaitMisplacement(cluster, "/items/2", REPORT_TIMEOUT);
 
         cluster.nodes().getControl().pauseNode("origin-1");
         second.execute("INSERT INTO items VALUES (5)");
-        awaitMisplacement(cluster, "/items/5", PostgresCluster.TIMEOUT);
+        awaitMisplacement(cluster, "/items/5", REPORT_TIMEOUT);
         cluster.nodes().getControl().resumeNode("origin-1");
 
         first.execute("DELETE FROM items");
@@ -188,6 +188,25 @@ class PostgresMisplacedRowsIT {
         delayReads(even, "read committed", 600);
 
         assertThatCode(() -> lockDuringDelayedRead(even)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  /** The delay stands for the scan of a large table. */
+  @Test
+  @ExpectedToFail(
+      value = "the row is reported only by a scan that begins after its commit",
+      withExceptions = AssertionError.class)
+  void misplacedRowOfAStoppedOriginIsReportedDuringASlowScan() throws Exception {
+    try (var server = new PostgresServer()) {
+      TestDatabase even = server.createDatabase("even");
+      try (var cluster = startItemCluster(even, server.createDatabase("odd"))) {
+        cluster.nodes().getControl().killNode("origin-0");
+        delayReads(even, "read committed", 600);
+        even.execute("INSERT INTO items VALUES (1)");
+        Thread.sleep(Duration.ofNanos(Promise.FRESHNESS_NANOS));
+
+        assertThat(cluster.readKey("/items/1").body()).contains("misplaced");
       }
     }
   }

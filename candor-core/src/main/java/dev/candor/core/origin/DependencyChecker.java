@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces Lamport's rule: a write waits until this shard's clock has reached each of its
- * dependencies. A client's header never moves the clock. If a dependency is more than one interval
- * ahead, its shard is asked, and the clock jumps to the tick that the shard reports.
+ * dependencies. A client's header alone never moves the clock. If a dependency is more than one
+ * interval ahead, its shard is asked, and the clock jumps to the tick that the shard reports.
  *
  * <p>Reports alone leave the clock one delay behind the leading shard's, and every version that
  * arrives by a faster path would wait. A dependency that its shard has confirmed therefore counts
  * with the time since its arrival (journal/write-latency.md). That is a lower bound of the other
- * clock, so shards cannot drive each other's ticks up.
+ * clock, so shards cannot drive each other's ticks up, unless clients name ticks before they are
+ * sealed.
  */
 final class DependencyChecker {
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The clock of shard 0 shows {@link #START_TICK} at time 0, when a dependency on shard 1 arrives.
@@ -66,6 +67,19 @@ class DependencyCheckerTest {
     checker.onReport(new OriginMessage.TickReport(0, 1, START_TICK + reportedTick, 0), nowNanos);
 
     assertThat(clock.getTick(nowNanos)).as(name).isEqualTo(START_TICK + expected);
+  }
+
+  /** The query takes 100 ms and the report none, so the other clock shows the reported tick. */
+  @Test
+  @ExpectedToFail(
+      value = "It equals a sealed dependency with a fast query and a slow report",
+      withExceptions = AssertionError.class)
+  void predictedTickDoesNotCarryTheClockPastTheOtherShards() {
+    long nowNanos = 100 * NANOS_PER_MILLI;
+    probeLead(80, 0);
+    checker.onReport(new OriginMessage.TickReport(0, 1, START_TICK + 100, 0), nowNanos);
+
+    assertThat(clock.getTick(nowNanos)).isEqualTo(START_TICK + 100);
   }
 
   @Test
