@@ -58,7 +58,7 @@ public final class TableAccess {
    * Returns whether these settings map the table of {@code source}, in its database, to its keys.
    *
    * @param originSystemIds the systems that origins name for each shard. They apply to a shard for
-   *     which these settings name none
+   *     which these settings name none. While they name several, no table of that shard is listed
    */
   public boolean listsTable(RowSource source, Map<Integer, Set<String>> originSystemIds) {
     return tables.stream()
@@ -82,7 +82,10 @@ public final class TableAccess {
 
   private Set<String> listSystemIds(int shard, Map<Integer, Set<String>> originSystemIds) {
     String ownId = getSystemId(shard);
-    return ownId.isEmpty() ? originSystemIds.getOrDefault(shard, Set.of("")) : Set.of(ownId);
+    Set<String> ids =
+        ownId.isEmpty() ? originSystemIds.getOrDefault(shard, Set.of("")) : Set.of(ownId);
+    // During a move, nothing says which of the systems these settings were written for.
+    return ids.size() == 1 ? ids : Set.of();
   }
 
   /** Omits the hosts, which change in a failover while the rows stay the same. */

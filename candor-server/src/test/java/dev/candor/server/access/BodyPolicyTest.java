@@ -143,14 +143,34 @@ class BodyPolicyTest {
   @CsvSource({"2, false", "1, true"})
   void tableOfAnUnnamedSystemOpensOnlyRowsOfTheSystemThatOriginsName(
       int systemId, boolean isPermitted) {
-    String shards = "shards: ['jdbc:postgresql://b/db']";
-    String originSettings = shards + ", system_identifiers: {0: %d}".formatted(systemId);
-    NodeConfig origin = parseUserSettings("public", originSettings);
-    RuleSet originRules = AccessRules.create(origin.routes(), origin.postgres()).encode();
-    try (AccessControl edge = AccessControl.create(parseUserSettings("public", shards))) {
+    assertThat(isUserRowPermitted(Map.of(createOriginRules("public", systemId), 1)))
+        .isEqualTo(isPermitted);
+  }
+
+  /** The leader is the last of three replicas to get the file that moves and opens the table. */
+  @Test
+  void tableOfAnUnnamedSystemOpensNoRowWhileOriginsNameDifferentSystems() {
+    assertThat(
+            isUserRowPermitted(
+                Map.of(createOriginRules("public", 2), 2, createOriginRules("jwt", 1), 1)))
+        .isFalse();
+  }
+
+  private static RuleSet createOriginRules(String access, int systemId) {
+    NodeConfig origin =
+        parseUserSettings(
+            access,
+            "shards: ['jdbc:postgresql://b/db'], system_identifiers: {0: %d}".formatted(systemId));
+    return AccessRules.create(origin.routes(), origin.postgres()).encode();
+  }
+
+  /** Returns whether an edge with a public route and no system_identifiers serves the row. */
+  private static boolean isUserRowPermitted(Map<RuleSet, Integer> originCounts) {
+    try (AccessControl edge =
+        AccessControl.create(parseUserSettings("public", "shards: ['jdbc:postgresql://b/db']"))) {
       edge.applyRouteVotes(
-          new Address("edge", 1), RouteVotes.create(Map.of(originRules, 1), Map.of(), Role.EDGE));
-      assertThat(isUserRowPermitted(edge.getBodyPolicy())).isEqualTo(isPermitted);
+          new Address("edge", 1), RouteVotes.create(originCounts, Map.of(), Role.EDGE));
+      return isUserRowPermitted(edge.getBodyPolicy());
     }
   }
 
