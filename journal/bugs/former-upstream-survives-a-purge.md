@@ -57,3 +57,5 @@ These designs were considered first:
 | Purge the path again when the address leaves | With rotation, each repeat causes the next, in all regions. |
 | Confirm only the pages that were rendered just after a requested purge | A page without inputs or tags does not know its purge's version yet. |
 | Confirm the address with a lookup during the render | It adds no latency, but a name that alternates between two answers would never confirm one. |
+
+**Independent test of the lookups.** A model that wrote none of the change gave a real edge lookups that took 0 to 4 s or failed, while eight clients read new pages. Every read was served, and lookups stayed below 100 a second. It found that [lookups of 0.6 s shortened pages](slow-lookups-shortened-pages.md). The 1 s that `PageReloadIT` now waits is the documented lifetime; the page can be stale during it.

@@ -83,7 +83,8 @@ public final class HostAddresses {
 
   /**
    * Completes with true once {@link #resolve} gives only lookups that began after this call, and
-   * with false if such a lookup fails or has not ended within {@code MAX_AGE_NANOS}. Never blocks.
+   * with false if such a lookup fails, or if it or the wait for its start takes {@code
+   * MAX_AGE_NANOS}. Never blocks.
    */
   public CompletableFuture<Boolean> requestLookup() {
     return isLiteral ? CompletableFuture.completedFuture(true) : joinNextLookup();
@@ -98,12 +99,19 @@ public final class HostAddresses {
     if (requested != null && !requested.isDone()) {
       return requested;
     }
-    CompletableFuture<Boolean> result =
-        new CompletableFuture<Boolean>()
-            .completeOnTimeout(false, MAX_AGE_NANOS, TimeUnit.NANOSECONDS);
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
     requested = result;
+    CompletableFuture.delayedExecutor(MAX_AGE_NANOS, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(() -> failIfUnstarted(result));
     scheduleRequestedLookup();
     return result;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void failIfUnstarted(CompletableFuture<Boolean> result) {
+    if (result == requested) {
+      result.complete(false);
+    }
   }
 
   private synchronized void scheduleRequestedLookup() {
@@ -140,6 +148,9 @@ public final class HostAddresses {
           lookup.result.completeOnTimeout(known.result.join(), MAX_AGE_NANOS, TimeUnit.NANOSECONDS);
     }
     CompletableFuture<Boolean> success = requested;
+    if (success != null) {
+      var _ = success.completeOnTimeout(false, MAX_AGE_NANOS, TimeUnit.NANOSECONDS);
+    }
     requested = null;
     latest = lookup;
     isResolving = true;

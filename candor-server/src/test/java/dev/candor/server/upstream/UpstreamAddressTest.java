@@ -1,6 +1,7 @@
 package dev.candor.server.upstream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -105,6 +107,33 @@ class UpstreamAddressTest {
 
     assertThat(second.join()).isFalse();
     assertThat(addresses.resolve().join()).containsExactly(getAddress(1));
+  }
+
+  @Test
+  void waitForTheRunningLookupIsNoPartOfTheNextOnesTimeout() throws InterruptedException {
+    Duration lookupTime = Duration.ofMillis(600);
+    var endNanos = new LinkedBlockingQueue<Long>();
+    var addresses =
+        new HostAddresses(
+            "app.test",
+            _ ->
+                new CompletableFuture<InetAddress[]>()
+                    .completeOnTimeout(
+                        new InetAddress[] {getAddress(1)},
+                        lookupTime.toMillis(),
+                        TimeUnit.MILLISECONDS)
+                    .whenComplete((_, _) -> endNanos.add(System.nanoTime()))
+                    .join(),
+            System::nanoTime);
+    long startNanos = System.nanoTime();
+    var _ = addresses.requestLookup();
+
+    boolean isCurrent = addresses.requestLookup().join();
+
+    // On a stalled machine, a lookup can exceed its own timeout of 1 s.
+    endNanos.take();
+    assumeThat(Duration.ofNanos(endNanos.take() - startNanos)).isLessThan(Duration.ofMillis(1_400));
+    assertThat(isCurrent).isTrue();
   }
 
   @Test
