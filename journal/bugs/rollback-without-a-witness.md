@@ -41,3 +41,5 @@ A restore stays unnoticed if the replica votes before the clock is set, if both 
 **Not built.** A change of the hypervisor's generation ID could count too, but this machine has no such device to test with. Quorums that overlap in two replicas would survive one restore, but with 3 replicas then tolerate no failure.
 
 The promises therefore assume that no machine is restored with its memory. A test that did so with a replica's directory and tmpfs file lost the write every time.
+
+**Independent test of the suspend check.** A model that wrote none of it stepped the wall clocks of all three real replicas by +120 s and -120 s. The shard took writes again within 5 s. It found that [shorter steps added up](clock-steps-added-up-to-a-suspend.md).

@@ -81,6 +81,11 @@ public final class LeaseClock {
     return Objects.requireNonNull(offsets.get()).uncountedNanos;
   }
 
+  /** Returns the wall clock minus the monotonic one, as of the last reading. */
+  public long getWallOffsetNanos() {
+    return Objects.requireNonNull(offsets.get()).wallNanos;
+  }
+
   private long readWallNanos() {
     return TimeUnit.MILLISECONDS.toNanos(wallMillis.getAsLong());
   }

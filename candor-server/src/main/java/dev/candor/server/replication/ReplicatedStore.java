@@ -15,6 +15,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -205,15 +207,24 @@ public final class ReplicatedStore implements ShardStore {
     }
   }
 
+  /** Measures the gain from the lowest offset, so that a backward step cancels a forward one. */
   private void watchForSuspend() {
-    long limitNanos = clock.getUncountedNanos() + LONG_SUSPEND_NANOS - LeaseClock.JUMP_NANOS;
+    AtomicLong minOffsetNanos = new AtomicLong(clock.getWallOffsetNanos());
+    AtomicBoolean hasGained = new AtomicBoolean();
     group
         .memory()
         .setRestoreCheck(
             () -> {
               // Only a reading notices a suspend.
               var _ = clock.readNanos();
-              return clock.getUncountedNanos() >= limitNanos;
+              long earlierMinNanos = minOffsetNanos.get();
+              long offsetNanos = clock.getWallOffsetNanos();
+              if (offsetNanos < earlierMinNanos) {
+                minOffsetNanos.accumulateAndGet(offsetNanos, Math::min);
+              } else if (offsetNanos - earlierMinNanos >= LONG_SUSPEND_NANOS) {
+                hasGained.set(true);
+              }
+              return hasGained.get();
             });
   }
 

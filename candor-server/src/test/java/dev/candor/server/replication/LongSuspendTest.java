@@ -32,6 +32,23 @@ class LongSuspendTest extends ReplicaCluster {
   }
 
   @Test
+  void stepsThatCancelEachOtherNeedNoThirdReplica() throws Exception {
+    Replica former = write(1, 10);
+    waitUntilApplied();
+    former.stop();
+    try {
+      int batch = 1;
+      for (int offsetSeconds : List.of(40, 0, 40)) {
+        wallOffsetMillis = Duration.ofSeconds(offsetSeconds).toMillis();
+        write(++batch, 10);
+      }
+      assertThat(read(1)).hasSize(10);
+    } finally {
+      former.start();
+    }
+  }
+
+  @Test
   void shortSuspendNeedsNoThirdReplica() throws Exception {
     Replica former = write(1, 10);
     waitUntilApplied();
