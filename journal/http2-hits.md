@@ -50,3 +50,7 @@ Misses, bodies above 64 KiB and CORS requests still get a channel. A deferred re
 ## A mistake in measuring
 
 `h2load -m10 -D1` once kept sending for ten minutes, against 0.11.0, which answered throughout. Several streams on one connection were therefore not timed.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. It sent 551 requests both ways, with a stream window of 16,000 bytes to force an exchange: 19 keys, pages and snapshots, each with 29 sets of credentials, cookies, origins, conditions or malformed fields. Status, fields other than `Date` and `Age`, and bodies were equal. 1,800 streams of 0 to 200,000 bytes shared one connection window without exceeding it. One second after the origin was paused, a cached key, snapshot and page were refused.

@@ -49,3 +49,7 @@ Values of 20 KB stay far from their roofline: a snapshot below 48 KiB is copied 
 | Binary, in Base64 | 46, 52, 46 | **139, 131, 115** | 3, 7, 3 |
 
 The second or third read repays that. The texts also take up to a quarter of the entries' memory, at an edge whose clients read many large values in snapshots.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. It replaced one key 25 times with binary values and with text of up to 40,000 characters that need escapes or several bytes, and read each in two snapshots. Every text was that of the new version.

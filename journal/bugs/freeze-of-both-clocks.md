@@ -21,3 +21,5 @@ input equal those of a run without the freeze, in which it serves the hit. Whate
 A client that needs a certain write can send it in `Candor-After`, which no clock affects.
 
 The remaining lease is an [assumption](../../docs/promises.md#assumptions). `ClockFreezeTest.edgeRefusesAtOnceIfBothClocksStoppedAndNoMessageQueued` is expected to fail.
+
+**Independent test.** A model that wrote none of the change paused real edges and replicas for 20 ms to 1.2 s, and stepped the edges' wall clocks by +1 s and -1 h. Both edges served a new write 2.5 s later each time. It froze no monotonic clock, and did not count refusals in between.

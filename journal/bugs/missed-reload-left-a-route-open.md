@@ -29,3 +29,14 @@ On real processes, with three replicas and three edges, the missed nodes refused
 **No fix.** Take one run in which the operator closes a route and reaches only one edge, and another in which that edge alone has a wrong file. The other nodes receive the same messages, and must serve in the second. `AccessControlTest.routeThatOnlyOneEdgeHasMadePrivateNeedsItsJwt` is expected to fail.
 
 **Open.** A node that starts with the former file serves until a peer's rules arrive: 1 to 3 reads of a client that polled every 2 ms, in each of six starts. `cors_origins`, the settings for caching and the definitions of collections are not exchanged. With several stripes, a gateway counts only the origins of its own.
+
+## Independent test
+
+The tester is a model that wrote none of the change, and used real processes. It reloaded only the origin of nine edges in two regions, six of them in one process and one of release 0.11.0. The eight new ones followed a closing, an opening and a removal, also with 4,000 routes. Keys, snapshots and pages were refused, and two principals never shared a page. The old edge kept serving, and logged no error.
+
+**Found and fixed.** [Origins that named different systems](origins-named-different-systems.md) opened a private row.
+
+**Found and open.** A restart of the origin made all edges serve a removed route again, since only its memory had the removal. A missed node cannot tell the new rules from those of an origin that never had the route, unless one of them stores it. `AccessControlTest.routeThatOriginsHaveRemovedStaysRefusedAfterTheirRestart` is expected to fail.
+So is `PeerRoutesIT.startingEdgeRefusesWhatTheOriginHasClosed`, for the reads after a start. No fix was built: a node would have to refuse until a peer answers, which a peer of 0.11.0 never does, and a timeout would leave the leak to a node that starts in a partition.
+
+**Changed tests.** `CollectionAccessIT` had stopped checking that an edge withholds a removed collection of stored keys on every path. `openedRouteWithholdsTheCollectionThatItsOriginStillHas` restores that, with one origin of three that misses the reload. `PendingReloadIT` and `BodyPolicyTest` are as strict as before.

@@ -29,3 +29,5 @@ The tester is a model that wrote none of the change, and used real processes. Wi
 **An absent member.** An unchanged collection stays below the version of an absent key, so counting that read would keep a right watch stale. Both clients now keep each absent member's version for 1 s, and skip an older collection only if its body lists that key. Tests: `WatchTest.onlyAnOlderCollectionThatListsAKeyWhichWasReadAsAbsentIsSkipped`, and the former expected failure in `watch.test.ts`. It costs one scan of such a body.
 
 **Still open.** A collection of rows can stay below one of its rows, through `limit` or `columns`, and its body names no keys. Counting those reads would keep a right watch stale for as long as they go on. A read of a collection does not count for a watch of its member.
+
+**Independent test of absent members.** A model that wrote none of the change read the Java client's part, and found no fault. On real processes it ran only a watch of the session's own writes, which held in both clients.

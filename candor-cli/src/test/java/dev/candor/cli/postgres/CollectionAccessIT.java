@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 
+import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.OctetSequenceKeyGenerator;
 import dev.candor.cli.Candor;
 import dev.candor.cli.LocalCluster;
 import dev.candor.cli.SeparateEdge;
 import dev.candor.cli.cluster.ClusterManifest;
+import dev.candor.client.Version;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -55,9 +57,7 @@ class CollectionAccessIT {
   @Test
   void openedRouteNeverServesTheFormerDefinition(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    Path keyFile = directory.resolve("jwks.json");
-    Files.writeString(
-        keyFile, new JWKSet(new OctetSequenceKeyGenerator(256).generate()).toString(false));
+    Path keyFile = writeKeyFile(directory);
     try (var server = new PostgresServer()) {
       TestDatabase database = server.createDatabase("access");
       database.execute(
@@ -133,6 +133,56 @@ class CollectionAccessIT {
         assertThat(awaitServed(edge, "/teams/1").body()).isEqualTo("[{\"id\":1,\"team\":1}]");
       }
     }
+  }
+
+  /** One origin of three is no quorum, so only the edge's own settings withhold the collection. */
+  @Test
+  void openedRouteWithholdsTheCollectionThatItsOriginStillHas(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    String settings =
+        """
+        access: {jwt: {jwks_file: %s, issuer: login, audience: candor}}
+        routes:
+          - {path: '/carts/{user}', access: %s, collection: %s, placement: {hash: user}}
+          - {path: '/carts/{user}/*', access: jwt, placement: {hash: user}}
+        """;
+    Path keyFile = writeKeyFile(directory);
+    Path config =
+        Files.writeString(
+            directory.resolve("candor.yaml"), settings.formatted(keyFile, "jwt", true));
+    try (var nodes =
+            LocalCluster.start(
+                directory.resolve("cluster"),
+                "--config=" + config,
+                "--shards=3",
+                "--regions=1",
+                "--edges-per-region=1");
+        var edge = SeparateEdge.start(nodes, "region: other\n" + Files.readString(config))) {
+      String version =
+          nodes
+              .put("/carts/alice/1", "secret")
+              .headers()
+              .firstValue("Candor-Version")
+              .orElseThrow();
+      ClusterManifest.Node missed = nodes.getOrigin(Version.parse(version).shard());
+
+      Files.writeString(config, settings.formatted(keyFile, "public", false));
+      edge.writeSettings("region: other\n" + Files.readString(config));
+      edge.sendSighup();
+      for (ClusterManifest.Node origin : nodes.getOrigins()) {
+        if (!origin.equals(missed)) {
+          Candor.run(new ProcessBuilder("sh", "-c", "kill -HUP " + origin.pid()));
+        }
+      }
+
+      assertRefusedOnEveryPath(edge, "/carts/alice");
+    }
+  }
+
+  private static Path writeKeyFile(Path directory) throws IOException, JOSEException {
+    return Files.writeString(
+        directory.resolve("jwks.json"),
+        new JWKSet(new OctetSequenceKeyGenerator(256).generate()).toString(false));
   }
 
   private static HttpResponse<String> awaitServed(SeparateEdge edge, String key) {

@@ -677,6 +677,19 @@ class AccessControlTest {
     assertThat(getReadVerdict("/a/alice", null)).isNotEqualTo("allowed");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "An origin forgets its removed routes when it stops",
+      withExceptions = AssertionError.class)
+  void routeThatOriginsHaveRemovedStaysRefusedAfterTheirRestart() {
+    String kept = "{path: /news, access: public}";
+    String former = "{path: /old, access: public}, " + kept;
+    reloadRoutes(former);
+    setVotes(Map.of(createPeerRules(former, kept), 1), Map.of());
+    setVotes(Map.of(createPeerRules(kept), 1), Map.of());
+    assertThat(getReadVerdict("/old", null)).isNotEqualTo("allowed");
+  }
+
   /** Returns the rules of a node that has started with the first routes and reloaded the others. */
   private RuleSet createPeerRules(String... history) {
     String jwt = "access: {jwt: {jwks_file: DIR/jwks.json, issuer: login, audience: candor}}\n";
