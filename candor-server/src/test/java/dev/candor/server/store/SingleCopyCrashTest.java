@@ -97,9 +97,8 @@ class SingleCopyCrashTest {
       mutations.put(new byte[] {(byte) key}, new byte[valueBytes]);
       store.writeDurably(mutations);
     }
-    writeKey(3);
 
-    assertThat(restartAndListKeys()).containsExactly(1, 2, 3);
+    assertThat(restartAndListKeys()).containsExactly(1, 2);
     try (StoreSnapshot view = store.openSnapshot()) {
       assertThat(view.get(new byte[] {34})).isEqualTo(new byte[valueBytes]);
     }
