@@ -12,6 +12,7 @@ changes that concerned votes, appends and step-down, and enforce the missing rul
 | RATIS-2646: a deposed leader waits for its appenders under a lock that they need | `FollowerAppender.stopAsync` completes at once. |
 | RATIS-2843: a restarted appender is not counted | The appender never restarts. Our earlier handling of a wiped follower forced that restart. |
 | RATIS-2834: a transfer that fails at once stays pending | The call returns a rejection. |
+| A signal to the updater is lost if it precedes the wait | `WorkerSignal` keeps it. That class also lets [an entry's steps run inline](write-latency.md#ratiss-steps-run-inline). |
 | A repeated append succeeds although its entries are only cached | `CallHandler` compares the flush index. |
 | A failed write leaves `raft-meta` or `raft-meta.conf` empty | `MetadataFiles` repairs them at the start. |
 | An open segment that ends before the snapshot is kept, and blocks every append | `LogSegments` deletes it. |
