@@ -14,4 +14,4 @@ The project's own documents recorded this limit.
 
 **No fix.** In one run the application commits at some time after the timeout, and in the other never. No message tells them apart, so a bound of 1 s would need a purge every second for ever. A deadline in the request would help only an application that enforces it, and was not added.
 
-**Independent test.** A model that wrote none of the change read it, and found the changed test as strict together with the new one. On real processes, a response that was lost with its connection left no stale page. It did not run a commit after the timeout.
+**Independent test.** A model that wrote none of the change read it, and found the changed test as strict together with the new one. On real processes, a response that was lost with its connection left no stale page. A commit 5.5 s after the response timeout reached another edge 2.8 s later.

@@ -38,5 +38,6 @@ The tester is a model that wrote none of the change, and used real processes. It
 
 **Found and open.** A restart of the origin made all edges serve a removed route again, since only its memory had the removal. A missed node cannot tell the new rules from those of an origin that never had the route, unless one of them stores it. `AccessControlTest.routeThatOriginsHaveRemovedStaysRefusedAfterTheirRestart` is expected to fail.
 So is `PeerRoutesIT.startingEdgeRefusesWhatTheOriginHasClosed`, for the reads after a start. No fix was built: a node would have to refuse until a peer answers, which a peer of 0.11.0 never does, and a timeout would leave the leak to a node that starts in a partition.
+The same gap follows a partition. A region that was cut off for 12 s during a closing served 1 of its next 4,594 reads, in one run. It followed an opening after the heal too.
 
 **Changed tests.** `CollectionAccessIT` had stopped checking that an edge withholds a removed collection of stored keys on every path. `openedRouteWithholdsTheCollectionThatItsOriginStillHas` restores that, with one origin of three that misses the reload. `PendingReloadIT` and `BodyPolicyTest` are as strict as before.
