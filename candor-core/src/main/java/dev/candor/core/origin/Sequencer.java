@@ -492,6 +492,7 @@ final class Sequencer {
   }
 
   private void finishCommit(GroupCommit commit, StoreSnapshot snapshot, long nowNanos) {
+    queue.recordCommitDuration(getCommitAgeNanos(nowNanos));
     runningCommit = null;
     durableSnapshot = null;
     metadata = commit.getMetadata();

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -18,18 +17,6 @@ import java.util.function.BooleanSupplier;
  */
 final class WriteQueue {
   static final long MAX_QUEUED_BYTES = 64 << 20;
-
-  /** The batches of one commit: about 10 ms of work; see journal/origin-write-path.md. */
-  private static final long MAX_BATCH_BYTES = 384 << 10;
-
-  /**
-   * The batches of one commit while their backlog is younger than {@link #CATCH_UP_NANOS}. Commits
-   * are serial, so on a slow host their latency limits a storm (journal/storm-at-an-origin.md).
-   */
-  private static final long MAX_CATCH_UP_BYTES = 1536 << 10;
-
-  /** An older backlog is a bulk load, beside which large commits would only delay other writes. */
-  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long MAX_SINGLE_BYTES = 1 << 20;
 
@@ -61,9 +48,10 @@ final class WriteQueue {
   private final KindQueue batches = new KindQueue();
   private final List<KindQueue> queues = List.of(purges, singles, sourced, batches);
   private final BooleanSupplier isStoreBacklogged;
+  private final BatchLimit batchLimit = new BatchLimit();
 
-  /** When a batch last arrived at an empty {@link #batches}. */
-  private long backlogStartNanos;
+  /** The size of the last result of {@link #takeCommit}. */
+  private long commitBytes;
 
   WriteQueue(
       CommitInstants instants,
@@ -81,9 +69,6 @@ final class WriteQueue {
     WriteRequest request = write.getRequest();
     instants.recordQueued(request);
     KindQueue queue = selectQueue(request);
-    if (queue == batches && queue.byteCount == 0) {
-      backlogStartNanos = nowNanos;
-    }
     boolean isFull =
         queue.byteCount > 0 && queue.byteCount + write.getByteCount() > MAX_QUEUED_BYTES;
     queue.byteCount += write.getByteCount();
@@ -123,16 +108,20 @@ final class WriteQueue {
   /** Removes the writes of the commit at {@code tick}. */
   List<PendingWrite> takeCommit(long tick, long nowNanos) {
     List<PendingWrite> writes = new ArrayList<>();
+    commitBytes = 0;
     takeWrites(purges, tick, MAX_SINGLE_BYTES, writes, nowNanos);
     takeWrites(singles, tick, MAX_SINGLE_BYTES, writes, nowNanos);
-    takeWrites(sourced, tick, MAX_BATCH_BYTES, writes, nowNanos);
+    takeWrites(sourced, tick, BatchLimit.MIN_BYTES, writes, nowNanos);
     if (!isStoreBacklogged.getAsBoolean()) {
-      long maxBytes =
-          nowNanos - backlogStartNanos < CATCH_UP_NANOS ? MAX_CATCH_UP_BYTES : MAX_BATCH_BYTES;
-      takeWrites(batches, tick, maxBytes, writes, nowNanos);
+      takeWrites(batches, tick, batchLimit.getLimitBytes(), writes, nowNanos);
     }
     instants.startCommit(tick, writes);
     return writes;
+  }
+
+  /** Records how long the commit of the last {@link #takeCommit} took. */
+  void recordCommitDuration(long durationNanos) {
+    batchLimit.recordCommit(commitBytes, durationNanos);
   }
 
   void refuseExpired(long nowNanos) {
@@ -175,5 +164,6 @@ final class WriteQueue {
       takenBytes += write.getByteCount();
       queue.byteCount -= write.getByteCount();
     }
+    commitBytes += takenBytes;
   }
 }

@@ -27,8 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -475,25 +473,23 @@ class SequencerTest {
     assertThat(lastBatch).containsExactly(new Refused(Cause.NOT_SERVING));
   }
 
-  @Test
-  void commitsAreLargerOnlyDuringTheFirstSecondOfABacklog() {
-    Change change = new Change("/a", "", new byte[64 << 10]);
-    for (int backlog = 0; backlog < 2; backlog++) {
-      List<List<WriteResult>> results =
-          Stream.generate(() -> submit(Precondition.NONE, change, change)).limit(30).toList();
-      advanceMillis(10);
-      storage.isBacklogged = true;
-      advanceMillis(1_000);
-      storage.isBacklogged = false;
-      advanceMillis(100);
-
-      assertThat(
-              results.stream()
-                  .map(result -> ((Written) result.getFirst()).version().tick())
-                  .collect(Collectors.groupingBy(tick -> tick, TreeMap::new, Collectors.counting()))
-                  .values())
-          .containsExactly(12L, 3L, 3L, 3L, 3L, 3L, 3L);
+  @ParameterizedTest
+  @CsvSource({"5, 3", "90, 12"})
+  void commitTakesMoreBatchesAfterSlowCommits(int commitMillis, int expectedBatchCount) {
+    for (int count = 0; count < 30; count++) {
+      isDiskStalled = true;
+      submit(Precondition.NONE, createPut("/a", "1"));
+      advanceMillis(commitMillis);
+      isDiskStalled = false;
+      advanceMillis(100 - commitMillis);
     }
+    Change change = new Change("/a", "", new byte[64 << 10]);
+    List<List<WriteResult>> results =
+        Stream.generate(() -> submit(Precondition.NONE, change, change)).limit(30).toList();
+
+    advanceMillis(10);
+
+    assertThat(results).filteredOn(result -> !result.isEmpty()).hasSize(expectedBatchCount);
   }
 
   @Test
