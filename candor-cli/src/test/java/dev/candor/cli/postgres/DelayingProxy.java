@@ -4,14 +4,19 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 
-/** Forwards loopback connections to one port, and can delay what their clients send. */
+/** Forwards loopback connections to one port, and can edit and delay what their clients send. */
 final class DelayingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
+  private final UnaryOperator<String> editor;
   private volatile Duration delay = Duration.ZERO;
 
-  DelayingProxy(int serverPort) throws IOException {
+  /** {@code editor} maps each read from a client, with one character for each byte. */
+  DelayingProxy(int serverPort, UnaryOperator<String> editor) throws IOException {
+    this.editor = editor;
     Thread.startVirtualThread(() -> acceptConnections(serverPort));
   }
 
@@ -41,14 +46,18 @@ final class DelayingProxy implements AutoCloseable {
     }
   }
 
-  private void forwardBytes(Socket source, Socket target, boolean isDelayed) {
+  private void forwardBytes(Socket source, Socket target, boolean isFromClient) {
     byte[] buffer = new byte[64 << 10];
     try (source;
         target) {
       target.setTcpNoDelay(true);
       for (int count; (count = source.getInputStream().read(buffer)) > 0; ) {
-        Thread.sleep(isDelayed ? delay : Duration.ZERO);
-        target.getOutputStream().write(buffer, 0, count);
+        String text = new String(buffer, 0, count, StandardCharsets.ISO_8859_1);
+        if (isFromClient) {
+          Thread.sleep(delay);
+          text = editor.apply(text);
+        }
+        target.getOutputStream().write(text.getBytes(StandardCharsets.ISO_8859_1));
       }
     } catch (IOException | InterruptedException _) {
       // Closing both sockets passes the failure on.

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -146,11 +148,14 @@ class OpenPostgresBugsIT {
     }
   }
 
-  /** Each table costs about 25 round trips, so the checks need about a minute. */
+  /**
+   * Each table costs about 25 round trips, so the checks need about 20 s. That is twice the {@code
+   * wal_sender_timeout} that the proxy substitutes.
+   */
   @Test
   void slowReconnectEnds(@TempDir Path directory) throws Exception {
     TestDatabase distant = server.createDatabase("distant");
-    List<String> tables = IntStream.range(0, 60).mapToObj(index -> "t" + index).toList();
+    List<String> tables = IntStream.range(0, 20).mapToObj(index -> "t" + index).toList();
     for (String table : tables) {
       distant.execute(
           "CREATE TABLE %1$s (id int PRIMARY KEY); INSERT INTO %1$s VALUES (1)".formatted(table));
@@ -159,12 +164,21 @@ class OpenPostgresBugsIT {
         "  tables: " + tables.stream().map("{table: %1$s, key: '/%1$s/{id}'}"::formatted).toList();
     Path distantConfig =
         PostgresCluster.writeConfig(directory, List.of(distant), "postgres", settings);
-    try (var proxy = new DelayingProxy(server.getPort())) {
+    var isTimeoutReplaced = new AtomicBoolean();
+    UnaryOperator<String> editor =
+        text -> {
+          String edited = text.replace("wal_sender_timeout = '30s'", "wal_sender_timeout = '10s'");
+          isTimeoutReplaced.compareAndSet(false, !edited.equals(text));
+          return edited;
+        };
+    try (var proxy = new DelayingProxy(server.getPort(), editor)) {
       Files.writeString(
           distantConfig,
           Files.readString(distantConfig).replace(":" + server.getPort(), ":" + proxy.getPort()));
       try (var nodes = PostgresCluster.start(distantConfig, 1, 1)) {
         nodes.awaitBody("/t0/1", "{\"id\":1}");
+        assertThat(isTimeoutReplaced).isTrue();
+        long startNanos = System.nanoTime();
         proxy.setDelay(Duration.ofMillis(40));
         distant.execute(
             "SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots WHERE database = 'distant'");
@@ -175,6 +189,9 @@ class OpenPostgresBugsIT {
             .until(() -> !listTimeouts().isEmpty() || nodes.readKey("/t0/2").statusCode() == 200);
 
         assertThat(listTimeouts()).isEmpty();
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .as("the reconnect must outlast wal_sender_timeout; add tables if it is faster")
+            .isGreaterThan(Duration.ofSeconds(15));
       }
     }
   }

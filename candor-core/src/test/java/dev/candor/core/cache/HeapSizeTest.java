@@ -22,6 +22,18 @@ class HeapSizeTest {
   }
 
   @Test
+  void nodesOfASmallProcessDivideEachShareDownToFourMebibytes() {
+    var packed = new HeapSize(2L << 30, 16);
+    var single = new HeapSize(128 << 20);
+    for (HeapShare share : HeapShare.values()) {
+      assertThat(packed.getShareBytes(share))
+          .isCloseTo(Math.max(4 << 20, single.getShareBytes(share)), within(1L));
+      assertThat(packed.getReservedBytes(share))
+          .isCloseTo(single.getReservedBytes(share), within(1L));
+    }
+  }
+
+  @Test
   void shareOfAPackedProcessStillHoldsTheLargestValue() {
     var heap = new HeapSize(256 << 20, 100);
     assertThat(heap.getShareBytes(HeapShare.HTTP_BODIES))
