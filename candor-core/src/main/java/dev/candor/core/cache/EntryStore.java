@@ -60,6 +60,11 @@ public final class EntryStore implements Invalidator, HeldValues {
   }
 
   @Override
+  public boolean hasLargeVersion(int shard, String key, long tick) {
+    return logs.hasLargeVersion(shard, key, tick);
+  }
+
+  @Override
   public @Nullable StoredVersion findVersion(int shard, String key, long tick) {
     // The log has the keys of the whole region, and the cache only those of this edge's clients.
     StoredVersion found = logs.findVersion(shard, key, tick);

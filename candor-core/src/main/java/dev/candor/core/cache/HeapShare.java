@@ -21,6 +21,8 @@ public enum HeapShare {
   RECEIVED_MESSAGES(Role.EDGE, 32, 8),
   QUEUED_ANSWERS(Role.EDGE, 32, 8),
   PENDING_INSTALLS(Role.EDGE, 64),
+  /** Values on their way from the control thread to the HTTP loops. */
+  LOOP_REPLIES(Role.EDGE, 128, 8),
 
   ORIGIN_POOL(Role.ORIGIN, 8.0 / 3),
   /** The largest batch, with its body. */

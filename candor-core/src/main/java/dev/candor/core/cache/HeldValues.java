@@ -14,4 +14,10 @@ public interface HeldValues {
    * invalidates versions before it publishes its tick.
    */
   @Nullable StoredVersion findVersion(int shard, String key, long tick);
+
+  /**
+   * Returns whether {@link #findVersion} would copy a version to the heap that is too large for a
+   * datagram. It is a hint, and counts as no read.
+   */
+  boolean hasLargeVersion(int shard, String key, long tick);
 }

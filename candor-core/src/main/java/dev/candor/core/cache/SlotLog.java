@@ -62,6 +62,10 @@ public final class SlotLog {
   private final AddressIndex byKey;
   private final AddressIndex openById;
   private final int[] hashes = new int[AddressIndex.MAX_PREFETCH_COUNT];
+
+  /** Spares a log of small records the lookup of {@link #hasLargeVersion}. */
+  private volatile boolean mayHaveLargeRecords;
+
   private long keyCount;
   private long replacedBytes;
   private long totalReplacedBytes;
@@ -80,6 +84,12 @@ public final class SlotLog {
     long receivedTick = stream.getReceivedTick();
     long address = findFloor(key, tick);
     return address == NONE ? null : records.readVersion(address, receivedTick);
+  }
+
+  /** As {@link HeldValues#hasLargeVersion}. Thread-safe. */
+  boolean hasLargeVersion(String key, long tick) {
+    long address = mayHaveLargeRecords ? findFloor(key, tick) : NONE;
+    return address != NONE && records.getSize(address) >= LARGE_RECORD_BYTES;
   }
 
   /** As {@link #findVersion}, but null unless that version is current through {@code minTick}. */
@@ -163,6 +173,9 @@ public final class SlotLog {
     }
     int flags = successor == NONE && held != NONE ? inheritFlags(held, isHeld, nowNanos) : 0;
     long address = records.appendRecord(keyBytes, fill, flags, source, nowNanos);
+    if (records.getSize(address) >= LARGE_RECORD_BYTES) {
+      mayHaveLargeRecords = true;
+    }
     records.setValidity(address, validThrough, false);
     records.setOlder(address, isHeld ? records.getOlder(held) : held);
     if (!stream.mayHaveChanged(fill.keyId(), validThrough)) {

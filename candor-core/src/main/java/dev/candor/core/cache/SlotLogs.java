@@ -132,6 +132,17 @@ public final class SlotLogs {
     }
   }
 
+  /** As {@link SlotLog#hasLargeVersion}. Thread-safe. */
+  boolean hasLargeVersion(int shard, String key, long tick) {
+    SlotLog log = findLog(shard);
+    try {
+      return log != null && log.hasLargeVersion(key, tick);
+    } catch (IllegalStateException _) {
+      // The log was dropped during the lookup.
+      return false;
+    }
+  }
+
   /** As {@link SlotLog#findVersion}. Thread-safe. */
   @Nullable StoredVersion findVersion(int shard, String key, long tick) {
     SlotLog log = findLog(shard);

@@ -3,6 +3,7 @@ package dev.candor.core.loop;
 import dev.candor.core.causal.EpochChain;
 import dev.candor.core.causal.ShardStream;
 import dev.candor.core.fill.ShardReader.StoredVersion;
+import dev.candor.core.fill.Value;
 import dev.candor.core.lease.Stamps;
 import dev.candor.core.node.Address;
 import dev.candor.core.node.Peer;
@@ -10,6 +11,7 @@ import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FetchRequest;
 import dev.candor.core.region.FillStatus;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -66,15 +68,22 @@ final class ControlClient {
    * would then look live. So the read starts at no time before {@code requestNanos}.
    */
   void read(ReadRequest request, Consumer<ReadResult> callback, long requestNanos) {
-    Consumer<ReadResult> reply = result -> inbox.submit(_ -> callback.accept(result));
+    Consumer<ReadResult> reply =
+        result -> {
+          List<Value> values =
+              result instanceof ReadResult.Served served ? served.values() : List.of();
+          if (!trySubmitValues(values, _ -> callback.accept(result))) {
+            ReadResult refusal = createRefusal(ReadResult.Cause.OVERLOADED, request);
+            inbox.submit(_ -> callback.accept(refusal));
+          }
+        };
     isWakeUpDue = true;
     loops.tasks.add(
         nowNanos -> {
           try {
             loops.controlPath.read(deductWait(request, nowNanos - requestNanos), reply, nowNanos);
           } catch (RuntimeException e) {
-            int shard = loops.context.topology().getShard(request.keys().getFirst());
-            reply.accept(new ReadResult.Refused(ReadResult.Cause.INTERNAL_ERROR, shard));
+            reply.accept(createRefusal(ReadResult.Cause.INTERNAL_ERROR, request));
             throw e;
           }
         },
@@ -91,7 +100,13 @@ final class ControlClient {
                   EpochChain chain = stream.getChain();
                   // While a shard is dropped, its entries can be of an earlier history.
                   StoredVersion stored = stream.getReceivedTick() == 0 ? null : fetched;
-                  inbox.submit(nowNanos -> callback.onFetched(status, chain, stored, nowNanos));
+                  if (!trySubmitValues(
+                      stored == null ? List.of() : List.of(stored.value()),
+                      nowNanos -> callback.onFetched(status, chain, stored, nowNanos))) {
+                    inbox.submit(
+                        nowNanos ->
+                            callback.onFetched(FillStatus.OVERLOADED, chain, null, nowNanos));
+                  }
                 },
                 startNanos));
   }
@@ -133,6 +148,24 @@ final class ControlClient {
     return waitNanos < MAX_UNCOUNTED_WAIT_NANOS
         ? request
         : new ReadRequest(request.keys(), request.after(), request.timeoutNanos() - waitNanos);
+  }
+
+  private ReadResult createRefusal(ReadResult.Cause cause, ReadRequest request) {
+    return new ReadResult.Refused(
+        cause, loops.context.topology().getShard(request.keys().getFirst()));
+  }
+
+  /** Submits {@code task} to the loop, unless its {@code values} exceed the {@link ReplyBudget}. */
+  private boolean trySubmitValues(List<Value> values, LongConsumer task) {
+    if (!loops.replyBudget.tryRetain(values)) {
+      return false;
+    }
+    inbox.submit(
+        nowNanos -> {
+          loops.replyBudget.release(values);
+          task.accept(nowNanos);
+        });
+    return true;
   }
 
   private void addTask(LongConsumer task) {

@@ -313,6 +313,9 @@ final class LoopRead {
         return waitFor(input, 0);
       }
     }
+    if (context.heldValues().hasLargeVersion(input.shard, input.key, input.tick)) {
+      return Step.DELEGATE;
+    }
     StoredVersion held = context.heldValues().findVersion(input.shard, input.key, input.tick);
     if (held != null && input.isCoveredBy(held.value().version(), held.currentThrough())) {
       if (hasGap

@@ -18,6 +18,7 @@ public final class ReadLoops {
   final ControlPath controlPath;
   final PendingInstalls installs;
   final TaskQueue tasks;
+  final ReplyBudget replyBudget;
   final BacklogLimit backlogLimit = new BacklogLimit(2 * TASKS_PER_STEP);
 
   /** The holders that have answered a loop since the last step. */
@@ -34,6 +35,7 @@ public final class ReadLoops {
     this.context = context;
     this.controlPath = controlPath;
     installs = new PendingInstalls(context);
+    replyBudget = new ReplyBudget(context.cache().getHeapPool());
     tasks = new TaskQueue(() -> controlWakeUp.run());
     context.state().setPublicationListener(this::notifyLoops);
   }

@@ -8,14 +8,20 @@ import static dev.candor.core.read.ReadResult.Source.MISS;
 import static dev.candor.core.read.ReadResult.Source.REVALIDATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.candor.client.Version;
+import dev.candor.core.cache.HeapShare;
+import dev.candor.core.cache.HeapSize;
 import dev.candor.core.cache.SlotLogs;
 import dev.candor.core.causal.EpochChain;
+import dev.candor.core.fill.ShardReader.StoredVersion;
+import dev.candor.core.fill.Value;
 import dev.candor.core.loop.LoopMessage;
 import dev.candor.core.node.Address;
 import dev.candor.core.read.ReadRequest;
 import dev.candor.core.read.ReadResult;
 import dev.candor.core.region.FillStatus;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -77,6 +83,60 @@ class ReadLoopTest {
       assertThat(fixture.startRead(PRICE)).containsExactly(50L, HIT);
       fixture.runThreads();
       assertThat(edge.findHitTick(PRICE)).isEqualTo(50L * entryCount);
+    }
+  }
+
+  @Test
+  void largeVersionInASlotLogIsDelegatedWithoutACopy() {
+    appendToLog("/0/small", 8);
+    var value = new Value(new Version(0, 50, 0), "", new byte[Value.MAX_BODY_BYTES]);
+    var _ =
+        edge.store
+            .getLogs()
+            .appendVersion(
+                PRICE,
+                new StoredVersion(7, value, 100),
+                SlotLogs.LEADER_SOURCE,
+                true,
+                edge.nowNanos);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(fixture.startRead(PRICE)).isEmpty();
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(20L * Value.MAX_BODY_BYTES);
+    assertThat(fixture.startRead("/0/small")).containsExactly(50L, HIT);
+    fixture.runThreads();
+    assertThat(fixture.controlReads).hasSize(100);
+  }
+
+  @Test
+  void largeRepliesThatTheLoopHasNotTakenAreLimitedAndSharedBodiesCountOnce() {
+    var shared = new Value(new Version(0, 50, 0), "", new byte[Value.MAX_BODY_BYTES]);
+    long maxCount = HeapSize.DEFAULT.getShareBytes(HeapShare.LOOP_REPLIES) / Value.MAX_BODY_BYTES;
+    for (int round = 0; round < 2; round++) {
+      List<ReadResult> results = new ArrayList<>();
+      for (int count = 0; count < 600; count++) {
+        fixture.loop.readOnControl(
+            new ReadRequest(List.of(PRICE), List.of()), results::add, edge.nowNanos);
+      }
+      fixture.runThreads();
+      for (int index = 0; index < 600; index++) {
+        Value value =
+            index % 2 == 0
+                ? shared
+                : new Value(shared.version(), "", new byte[Value.MAX_BODY_BYTES]);
+        fixture.readCallbacks.removeFirst().accept(new ReadResult.Served(List.of(value), HIT));
+      }
+      fixture.runThreads();
+
+      assertThat(results)
+          .hasSize(600)
+          .filteredOn(ReadResult.Served.class::isInstance)
+          .hasSize(300 + (int) maxCount - 1);
     }
   }
 
