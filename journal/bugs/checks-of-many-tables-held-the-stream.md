@@ -18,3 +18,6 @@
 **Tests.** `PostgresManyTablesIT` counts the checks after a TRUNCATE, and `OpenPostgresBugsIT.slowReconnectEnds`.
 
 **What remains.** The cost still grows with the tables. Other DDL on many tables, and a reconnect, check each in full, and refuse the shard meanwhile.
+
+**Independent test.** A model that wrote none of the fix ran TRUNCATE in 14 transactions, with and without the event triggers. They also changed columns, names, the identity, the publication, persistence or a parent, or rolled it back. Every served row equaled the table's.
+`slowReconnectEnds` now has a third of the tables, and its proxy sets a third of the `wal_sender_timeout`. It still fails without the status messages, and also if the reconnect is too short to need them.

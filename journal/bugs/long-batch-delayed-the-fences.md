@@ -13,3 +13,5 @@
 **Tests.** `PostgresCostIT.batchWhoseCommitWouldDelayTheFencesIsRefused`. It replaces `SequencerTest.sourcesRowsAreStoredWithinALeaseBesideALongCommitOfABatch`, in which a stalled disk stood for a batch that is no longer admitted.
 
 **Cost.** Larger batches must be split. The limit is computed from the rate above, and a much slower host can still outlast a lease.
+
+**Independent test.** A model that wrote none of the fix sent batches of 150,000 lines from three writers to a single copy, beside 50 updates a second. No read was refused. Replicas and members of collections were not tried. The new test shows only the 413, so the slow host is a known issue.

@@ -23,3 +23,6 @@ Dividing the connections would leave each of 191 edges in 16 GiB with 257, even 
 **Cost.** The default connection limit is a quarter lower. The key index has 1/8 of the heap, not 1/4, and an inverse 1/64, not 1/32. Pages have 1/8, plus what `edge.cache_size` leaves. Two kinds of buffer cannot both reach their limits.
 
 **What remains.** Fixed limits are outside the table: an edge's log of deltas, its reassembly, purges and page queries (76 MiB), and an origin's write queues and ticks of changed keys. So is a `transaction_buffer` above 1/16 of the heap. An origin's table leaves its collector almost nothing.
+
+**Independent test.** A model that wrote none of the fix loaded two edges of 256 MiB for 25 s with stalled readers, pipelines, watches, snapshots and slow pages at once, beside batches and a paused third edge. Neither exited in four runs, and the pool's free part was the same before and after. They timed reads out for up to 17 s afterwards, which led to [a holder outside the table](large-replies-exhausted-the-heap.md). With the first part of its fix, it was 10 s on three busy cores.
+Snapshots of 5 to 45 MB were served or refused as in 0.11.0. `nodesOfAProcessDivideEachShare` had lost its small heap, which a second test now covers. The idempotency test's doubled constant is the same 1/8 of the heap. An origin's budgets were not filled together.

@@ -16,3 +16,5 @@ The counts come from the scan for idle connections, so nothing is counted below 
 **Cost.** At the limit, a large client can lose a request in progress.
 
 **What remains.** 64 addresses can still take all connections, and so can one client behind the load balancer that all others use.
+
+**Independent test.** A model that wrote none of the fix displaced POSTs over HTTP/1.1, with and without TLS, and over HTTP/2. Each still purged the page that its response named. A displaced download never looked complete, also in HTTP/1.0.

@@ -11,3 +11,5 @@
 **Tests.** `SnapshotHistoryTest`, and `RocksStoreTest.snapshotsCountTheWrittenBytesAcrossFlushes`.
 
 **Cost.** Above about 130 MB/s, the history is shorter than the second that an edge may ask for, so snapshots of changing keys start again more often. That was not measured.
+
+**Independent test.** A model that wrote none of the fix read 1,651 snapshots of two changing keys during a load of 115 MB/s. None was refused or inconsistent. That is below the rate at which the history is shorter than a second.
