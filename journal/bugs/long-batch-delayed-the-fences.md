@@ -10,8 +10,8 @@
 
 **Rejected.** Rows cannot pass a running commit, because both assign key IDs and may change one collection. Several commits would show half of a part.
 
-**Tests.** `PostgresCostIT.batchWhoseCommitWouldDelayTheFencesIsRefused`. It replaces `SequencerTest.sourcesRowsAreStoredWithinALeaseBesideALongCommitOfABatch`, in which a stalled disk stood for a batch that is no longer admitted.
+**Tests.** `PostgresCostIT.batchWhoseCommitWouldDelayTheFencesIsRefused`. In `SequencerTest.sourcesRowsAreStoredWithinALeaseBesideALongCommitOfABatch`, a stalled disk stands for a slow host.
 
 **Cost.** Larger batches must be split. The limit is computed from the rate above, and a much slower host can still outlast a lease.
 
-**Independent test.** A model that wrote none of the fix sent batches of 150,000 lines from three writers to a single copy, beside 50 updates a second. No read was refused. Replicas and members of collections were not tried. The new test shows only the 413, so the slow host is a known issue.
+**Independent test.** A model that wrote none of the fix sent batches of 150,000 lines from three writers to a single copy, beside 50 updates a second. No read was refused. Replicas and members of collections were not tried. The new test shows only the 413, so the former test is an expected failure again, and the slow host a known issue.

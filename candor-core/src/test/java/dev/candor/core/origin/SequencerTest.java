@@ -618,6 +618,25 @@ class SequencerTest {
     assertThat(nowNanos - deltas.getLast().stampNanos()).isLessThan(Stamps.LEASE_NANOS);
   }
 
+  /** The stall stands for a batch's commit on a slow host. A fence waits for the source's rows. */
+  @Test
+  @ExpectedToFail(
+      value = "One commit runs at a time, and a batch is one commit",
+      withExceptions = AssertionError.class)
+  void sourcesRowsAreStoredWithinALeaseBesideALongCommitOfABatch() {
+    isDiskStalled = true;
+    submit(Precondition.NONE, createPut("/a", "1"), createPut("/b", "1"));
+    advanceMillis(20);
+    List<WriteResult> results = new ArrayList<>();
+    var request =
+        WriteRequest.createSourced(List.of(createPut("/row", "1")), List.of(), new byte[1], 0);
+
+    leadership.getSequencer().write(request, results::add, nowNanos);
+    advanceMillis((int) (Stamps.LEASE_NANOS / 1_000_000));
+
+    assertThat(results).singleElement().isInstanceOf(Written.class);
+  }
+
   @Test
   void repeatOfAFailedConditionFailsAlthoughTheConditionNowHolds() {
     var key = new IdempotencyKey(1, 2, 3);
