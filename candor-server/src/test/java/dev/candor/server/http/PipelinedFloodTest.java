@@ -2,6 +2,7 @@ package dev.candor.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connections send far more requests than their handler finishes. */
 @EnabledOnOs(OS.LINUX)
@@ -27,11 +29,12 @@ class PipelinedFloodTest implements HttpHandler {
       IntStream.range(0, CLIENT_COUNT)
           .<BlockingQueue<DeferredResponse>>mapToObj(_ -> new LinkedBlockingQueue<>())
           .toList();
+  private final BlockingQueue<HttpExchange> exchanges = new LinkedBlockingQueue<>();
   private final AtomicInteger shedCount = new AtomicInteger();
 
   @Override
   public void handle(HttpExchange exchange) {
-    throw new AssertionError(exchange.getPath() + " was not direct");
+    exchanges.add(exchange);
   }
 
   @Override
@@ -53,18 +56,7 @@ class PipelinedFloodTest implements HttpHandler {
 
   @Test
   void requestsThatWaitInTheSocketsAreRefusedInOrder() throws Exception {
-    HttpServer server = servers.startServer(HttpOptions.createDefault().withShortReads(true), this);
-    List<RawClient> clients = new ArrayList<>();
-    for (int clientIndex = 0; clientIndex < CLIENT_COUNT; clientIndex++) {
-      String prefix = "GET /" + clientIndex + "/";
-      clients.add(servers.connectClient(server));
-      clients
-          .getLast()
-          .sendText(
-              IntStream.range(0, REQUEST_COUNT)
-                  .mapToObj(index -> RawClient.formatHead(prefix + index))
-                  .collect(Collectors.joining()));
-    }
+    List<RawClient> clients = startFlood("GET");
     // At this rate, the last request would start after 20 s.
     for (int step = 0; step < REQUEST_COUNT / 4 && shedCount.get() == 0; step++) {
       TimeUnit.MILLISECONDS.sleep(20);
@@ -88,6 +80,34 @@ class PipelinedFloodTest implements HttpHandler {
       completer.interrupt();
     }
     assertThat(shedCount).hasValue(refusedCount);
+  }
+
+  @Test
+  @ExpectedToFail("Only requests that are answered directly are shed")
+  void requestsThatNeedAnExchangeAreRefusedToo() throws Exception {
+    startFlood("HEAD");
+    for (int step = 0; step < 100 && shedCount.get() == 0; step++) {
+      TimeUnit.MILLISECONDS.sleep(20);
+      HttpExchange exchange = Objects.requireNonNull(exchanges.poll(30, TimeUnit.SECONDS));
+      exchange.execute(() -> exchange.respond(TestHandler.createText("")));
+    }
+    assertThat(shedCount).hasPositiveValue();
+  }
+
+  private List<RawClient> startFlood(String method) throws IOException {
+    HttpServer server = servers.startServer(HttpOptions.createDefault().withShortReads(true), this);
+    List<RawClient> clients = new ArrayList<>();
+    for (int clientIndex = 0; clientIndex < CLIENT_COUNT; clientIndex++) {
+      String prefix = method + " /" + clientIndex + "/";
+      clients.add(servers.connectClient(server));
+      clients
+          .getLast()
+          .sendText(
+              IntStream.range(0, REQUEST_COUNT)
+                  .mapToObj(index -> RawClient.formatHead(prefix + index))
+                  .collect(Collectors.joining()));
+    }
+    return clients;
   }
 
   private static Thread startCompleter(BlockingQueue<DeferredResponse> deferred) {
