@@ -80,6 +80,7 @@ The simulator has no real store, so these ran against unit tests only.
 | A moved record stays open, but is not indexed | `SlotLogTest.logAndFollowerAgreeWithTheHistory` |
 | A record is opened without asking the stream | `SlotLogTest.versionThatADeltaHasOvertakenIsNotOpened` |
 | A lookup compares only the key's hash and length | `SlotLogTest.keysWithOneHashAreToldApart` |
+| A follower appends an answer as current through its received tick | `ReadLoopTest.followerDoesNotOpenAnAnswerThatADeltaHasOvertaken`, and 13 of 60 seeds |
 | A cursor skips every moved record | `SlotLogTest.followerIsSentAMovedRecordOnlyIfTheTailOvertookIt` |
 
 ## What the sweeps found in the real code

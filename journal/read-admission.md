@@ -1,5 +1,7 @@
 # Admitting reads
 
+A loop now also measures the wait in its sockets, and [refuses the hits of a flood](bugs/pipelined-flood-waited-in-the-sockets.md).
+
 ## A late region multiplied its own load
 
 **The problem.** Four edges and four to six shards shared six cores, at the reference's load for each. Warm, they served every read on 0.6 cores an edge. Cold, they refused a third of the reads for up to a minute, long after the compilers had finished.

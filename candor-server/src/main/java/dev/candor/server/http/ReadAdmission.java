@@ -37,9 +37,6 @@ final class ReadAdmission {
   /** Without a deep pipeline, a refusal costs nearly as much as an answer. */
   static final int MIN_SHARE = 16;
 
-  /** The same for a connection that sheds, whose pipeline is known to be deep. */
-  private static final int MIN_SHEDDING_SHARE = 4;
-
   /** One connection's misses in its latest iteration, or all its requests while it sheds. */
   static final class Share {
     private long floodIndex = -1;
@@ -112,7 +109,7 @@ final class ReadAdmission {
         && nowNanos - startNanos > Math.max(lastDurationNanos, GROWN_ITERATION_NANOS)) {
       beginFlood(nowNanos);
     }
-    if (!hasCapacity || (isFlooded && share.admittedCount >= getShareLimit(share))) {
+    if (!hasCapacity || (isFlooded && share.admittedCount >= getShareLimit())) {
       share.floodIndex = isFlooded ? floodIndex : -1;
       hasWindowRefused = true;
       return false;
@@ -122,10 +119,8 @@ final class ReadAdmission {
     return true;
   }
 
-  private int getShareLimit(Share share) {
-    return Math.max(
-        isShedding(share) ? MIN_SHEDDING_SHARE : MIN_SHARE,
-        limit / Math.max(lastConnectionCount, connectionCount));
+  private int getShareLimit() {
+    return Math.max(MIN_SHARE, limit / Math.max(lastConnectionCount, connectionCount));
   }
 
   private void beginFlood(long nowNanos) {
