@@ -67,6 +67,15 @@ The last three rows' filtered builds had the throttle below, and the machine had
 Its gain is that filters and compiled code exist when a storm begins. **On starved cores it made the first load worse,** probably because that work moves to the relays; a collection of 3 to 6 s also fell into those runs.
 Filtering idle pushes too, so that the code is compiled earlier, is meant for that: with a threshold in bytes, five runs had refused 939 to 1,735.
 
+With **20,000 objects** at each of the 191 edges, two runs of each build alternated on 5 cores, at a load of 40 to 100. The figures are five storms in their order.
+
+| | 0.11.0 | Filtered |
+| --- | --- | --- |
+| Added CPU ms an edge, run 1 | 22, 15, 18, 18, 18; it saturated the cores | 20, 9, 4, 6, 3 |
+| The same, run 2 | Saturated before its first storm | 18, 14, 2, 8, 5 |
+| Slowest read of each storm, ms | 686 to 1,914 | 11 to 180 |
+| Refused reads in storms | 29; 232 | 0; 0 |
+
 `candor bench stream --edges 24 --separate-edges 0 --objects 20000 --storms 7`, alternately, at a load of 40 to 80 (medians of the last five storms): **39 and 52 ms against 60 and 75 for 0.10.0,** with 1.55 MB against 5.1.
 The first storm took 125 and 212 ms against 82 and 76. So the target of 20 ms is not met there. That mean includes two gateways and the relays, which are a quarter of those edges and receive everything, and each edge holds nine slots.
 
@@ -86,4 +95,4 @@ A thread of its own for a gateway or a host's root was not tried. The steady cos
 
 On the fleet, a relay that resumed from a pause threw once: a push omits a long gap, and the merge found the rows around it not contiguous. Such a push is now sent whole (`SubscriberFiltersTest`).
 
-`candor simulate --storms` adds large batches and idle edges, and passed 370 seeds, 200 of them with pages or databases. A scratch build that filters every push after 20 idle ticks passed 650. [Eleven mutations](mutations.md#filtered-pushes) each fail a test.
+`candor simulate --storms` adds large batches and idle edges, and passed 430 seeds, 200 of them with pages or databases. Without the revocation and the filtered tick, 20 of 21 seeds fail. A scratch build that filters every push after 20 idle ticks passed 650. [Eleven mutations](mutations.md#filtered-pushes) each fail a test.
