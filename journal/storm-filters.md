@@ -96,3 +96,22 @@ A thread of its own for a gateway or a host's root was not tried. The steady cos
 On the fleet, a relay that resumed from a pause threw once: a push omits a long gap, and the merge found the rows around it not contiguous. Such a push is now sent whole (`SubscriberFiltersTest`).
 
 `candor simulate --storms` adds large batches and idle edges, and passed 430 seeds, 200 of them with pages or databases. Without the revocation and the filtered tick, 20 of 21 seeds fail. A scratch build that filters every push after 20 idle ticks passed 650. [Eleven mutations](mutations.md#filtered-pushes) each fail a test.
+
+## Independent test
+
+A model that wrote none of this read the change, and the one that keeps [first reads](read-capacity.md) out of the heap cache. It then ran 20 to 48 edges, 7 to 10 in a process, on 3 cores of a busy machine, under continuous large batches.
+Readers paused between bursts, so that filters came and went. Most edges received a quarter to two thirds of the delta bytes of the relay that received most. Each run ended with a read of every edge's keys. **No answer was stale, torn or resurrected.**
+
+| Runs | Checked | Faults |
+| --- | --- | --- |
+| 4 with keys, absent keys, snapshots and dependent writes | 502,000 reads | Partitions and pauses of up to 13 s; killed and stopped edge processes; a killed and a paused leader of three replicas |
+| 3 with pages by input, tag, path, prefix and `ttl`, collections and watches; 2 of them beside 16 edges of 0.11.0 | 18,000 reads; in the last run also 19,000 heartbeats | Pauses of up to 4 s |
+| 1 with two PostgreSQL shards | 1,200 reads, and 900 snapshots for commit order | Killed and paused origins; a lost or terminated replication connection |
+
+Reading the code showed one defect, which a unit test confirmed and no real run reached. A push omits a bulk row, so merging the rows around it threw an exception that ended the relay's flush. Such a flush is now sent whole (`SubscriberFiltersTest`).
+
+Not settled:
+
+- In the runs beside 0.11.0, 3 of 1,004 samples of a watch were over 1.5 s behind. In the run that checked heartbeats, none vouched for an outdated value. Which release served those watches was not recorded.
+- With 48 edges and ticks of 3 ms, at a load of about 100, the cluster refused most reads and needed over a minute to start a process. 0.11.0 was not run for comparison.
+- `PathEntries.trackPurges` cannot follow a page whose tick is behind a filtered row. An edge may then refuse an unread copy of a `ttl` page in an outage. That was not tried.
