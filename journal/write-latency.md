@@ -110,3 +110,24 @@ Ratis's signal to its updater could also be lost, which would cost 100 ms; `Work
 | A record's last zeros are not written beyond the file's end | `SingleCopyCrashTest.commitsThatEndInZerosAreReplayed`, once that record was the log's last |
 
 No test fails a write exactly inside a record's last zeros, which is why those are not written over the extension.
+
+## Independent test
+
+A model that wrote none of these changes tried to lose an acknowledged write on real processes, and found no bug. The build also had the changes to commits, flushes and the key index in [storm-at-an-origin.md](storm-at-an-origin.md).
+Four writers sent PUTs, DELETEs and batches. Every key was then read at the origin: acknowledged writes had to be present, refused ones absent, and batches whole. A power loss was a shutdown of ext4 on a loop device, and other disk faults came from a preloaded library.
+
+| Case | Faults | Result |
+| --- | --- | --- |
+| A single copy, with values up to 140 KB that end in zeros | 26: kills, power losses, short writes, and stalled or failed calls on the log or its bound, also before a power loss or SIGTERM | 10,572 keys were right |
+| A record's write lacks its last byte, the truncation fails, and a kill follows the 503 | 8 | The key was absent each time. **With the trailing zeros written, the refused value was served each time** |
+| Three replicas, with batches of 2.8 to 7 MB | 19: the leader's disk stalls, fails or writes short; SIGTERM in a sync; kills; power losses of one or all | 3,345 keys were right. A stalled leader was replaced in 2.1 and 2.3 s |
+| The same, with the leader's syncs delayed by 150 ms, so that faults can fall between a commit's fragments | 16: kills, pauses, SIGTERM and power losses | 2,137 keys were right on two leaders in turn |
+| Three replicas, with batches of 150 keys | 15, in 9 of which both followers' syncs stall or fail | No probe was acknowledged during those 9. 26,065 keys were right, and 300 conditional PUTs that had to fail did |
+| Directories and backups of 0.10.0 and 0.11.0, with one and three replicas | Each process is killed under load and starts as the new version; then the old backup is restored | All keys were right |
+| `make audit-storms` | Its own | Both cases passed, in one run |
+
+Most real records end in a zero byte, so the second case shows that omitting those zeros is necessary. The suite still has no test for it.
+The changed cases of `SingleCopyCrashTest` and `DamagedStoreTest` are as strict as before, by reading: they cut or flip the same bytes of the same records.
+
+A leader whose sync never returns is replaced, but had not exited 40 s after SIGTERM. Neither had one of 0.11.0.
+Not tried: a disk that reorders sectors within one sync, a disk that is really full, five replicas, and a change of replicas during these faults.
