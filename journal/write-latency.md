@@ -122,7 +122,7 @@ Four writers sent PUTs, DELETEs and batches. Every key was then read at the orig
 | A record's write lacks its last byte, the truncation fails, and a kill follows the 503 | 8 | The key was absent each time. **With the trailing zeros written, the refused value was served each time** |
 | Three replicas, with batches of 2.8 to 7 MB | 19: the leader's disk stalls, fails or writes short; SIGTERM in a sync; kills; power losses of one or all | 3,345 keys were right. A stalled leader was replaced in 2.1 and 2.3 s |
 | The same, with the leader's syncs delayed by 150 ms, so that faults can fall between a commit's fragments | 16: kills, pauses, SIGTERM and power losses | 2,137 keys were right on two leaders in turn |
-| Three replicas, with batches of 150 keys | 15, in 9 of which both followers' syncs stall or fail | No probe was acknowledged during those 9. 26,065 keys were right, and 300 conditional PUTs that had to fail did |
+| Three replicas, with batches of 150 keys | 15, in 8 of which both followers' syncs stall or fail | No probe was acknowledged during those 8. 26,065 keys were right, and 300 conditional PUTs that had to fail did |
 | Directories and backups of 0.10.0 and 0.11.0, with one and three replicas | Each process is killed under load and starts as the new version; then the old backup is restored | All keys were right |
 | `make audit-storms` | Its own | Both cases passed, in one run |
 
