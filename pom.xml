@@ -6,7 +6,7 @@
 
   <groupId>dev.candor</groupId>
   <artifactId>candor-parent</artifactId>
-  <version>0.11.0</version>
+  <version>0.12.0</version>
   <packaging>pom</packaging>
   <description>A causal invalidation mesh for edge caches.</description>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.candor</groupId>
     <artifactId>candor-parent</artifactId>
-    <version>0.11.0</version>
+    <version>0.12.0</version>
   </parent>
 
   <artifactId>candor-checker</artifactId>

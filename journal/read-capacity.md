@@ -42,7 +42,8 @@ Three alternating runs of the model, all with the load generator of 0.11.0. The 
 | Entries an edge | 238,000 to 313,000 | 43,000 to 59,000 in the first run |
 
 **The model is still at its limit.** Two earlier first steps with these changes served 98.5% and 95.5%, and two of the three runs of the last experiment below failed too.
-On the reference, three runs of `f89b1500` on an idle machine served 98.5%, 100% and 100% of 300,000 reads a second in a first step, and 100% in a second. The steps that served all had a p99 of 158 to 168 ms. All failed the write guard, at every read rate.
+On the reference, three runs of `f89b1500` on an idle machine served 98.5%, 100% and 100% of 300,000 reads a second in a first step, and 100% in a second. The steps that served all had a p99 of 158 to 168 ms. All failed the write guard, at every read rate, from [a lag of the shards' clocks](write-latency.md).
+Those steps followed one of 100,000 reads a second. At `ea75db0e`, [alternating with 0.10.0](../docs/performance.md#twelve-edges-on-one-machine), 300,000 came directly after the storms, and had a p99 of 203 to 540 ms.
 
 **A mistake.** The first commit called a confirmed version of a log a miss, because only the cache was compared. `RejoinedReadTest` found it.
 
@@ -69,3 +70,29 @@ In the model, 100,000 reads a second, which corresponds to 400,000, were 98.8% s
 
 At 200,000 and 250,000 reads a second the model served 58,000 and 73,000, which is 60% to 75% of its peak, and refusals took 2 s at the median. The load generator's backlog then took two of the seven cores, and each loop had a fifth of one.
 With [a core of its own](bugs/pipelined-flood-waited-in-the-sockets.md), an edge keeps most of its rate and refuses within 0.4 s.
+
+## The reference at 0.6.0 and 0.10.0
+
+These were three alternating runs, with the flags of the manual.
+`--edge-heap 2GiB` starts an edge with a heap of 1 GiB, where 0.6.0 used 128 MiB. CPU steal was 14, 2 and 9 core-seconds in the 190 to 200 s runs of 0.6.0, and 2 to 4 in the others.
+
+| Figure | 0.6.0 | `9bc373df` | Target |
+| --- | --- | --- | --- |
+| 24,000 reads/s: runs that pass every guard | 3 | 3 | 3 |
+| The same: excess p99, ms | 25, 10, 10 | 9.0, 9.8, 9.7 | 10 |
+| The same: cores an edge | 0.79, 0.67, 0.70 | **0.63, 0.61, 0.61** | 0.3 |
+| The same: read p50, ms | 1.9, 1.7, 1.7 | 2.6, 2.6, 2.6 | |
+| Storms of 281,000 keys: runs that pass every guard | 0 | **2** | 3 |
+| The same: reads served | 99.4%\*, 99.8%\*, 100% | 100%, 100%, 100% | 99.9% |
+| The same: the slowest storm is acknowledged, ms | 1,036, 991, 990 | 940, 930, 924 | 1,000 |
+| The same: excess p99, ms | 102, 92, 95 | 45, 37, **91** | 50 |
+| The same: write p99; read p99, ms | 93, 79, 85; 1,268, 631, 625 | 28, 26, 30; 154, 153, 155 | 100; none |
+| 100,000 reads/s: runs that pass every guard | 2 | 3 | 3 |
+| The same: read p50; p99, ms | 55\*, 33, 34; 751\*, 237, 244 | 3.9, 4.8, 4.0; 157, 164, 157 | p99 200 |
+| 300,000 reads/s: served | 68%\*, 78%\*, 77%\* | **88%\*, 93%\*, 96%\*** | 99.9% at 400,000 |
+| The same: write p99, ms | 40, 37, 35 | 80, 60, 40 | |
+
+\* The run violated convergence. No other promise was violated.
+
+The speeds of a run that failed a guard are only indicative. The third storm run of `9bc373df` failed the guard for probes with a failed measurement, as did all three of 0.6.0, which also failed that for a storm's batches.
+At 300,000 reads/s, every run of both versions failed the guards for writes, probes and served reads.
