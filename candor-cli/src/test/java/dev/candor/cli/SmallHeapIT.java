@@ -20,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Stalled clients ask 64 MiB nodes to hold several times their heap. */
@@ -63,6 +65,32 @@ class SmallHeapIT {
         awaitServing(cluster, origin);
       }
       assertThat(cluster.put("/other", LARGE_BODY).statusCode()).isEqualTo(204);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void heapLimitsTheDefaultNumberOfEventLoops(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            directory,
+            "--regions=1",
+            "--edges-per-region=1",
+            "--shards=1",
+            "--edge-heap=64MiB",
+            "--edge-java-options=-XX:ActiveProcessorCount=32")) {
+      Node edge = cluster.getEdges().getFirst();
+      // A loop's thread starts with its first connection.
+      sendFromStalledClients(edge, "GET /absent" + HEAD_END);
+
+      String threads =
+          new String(
+              new ProcessBuilder("sh", "-c", "cat /proc/" + edge.pid() + "/task/*/comm")
+                  .start()
+                  .getInputStream()
+                  .readAllBytes(),
+              StandardCharsets.UTF_8);
+      assertThat(threads.lines().filter(name -> name.startsWith("http-"))).hasSizeBetween(1, 4);
     }
   }
 

@@ -73,9 +73,7 @@ public final class NodeHost implements AutoCloseable {
     Path accessLog = first.http().accessLog();
     accessLogFile = accessLog == null ? null : resources.push(AccessLog.openFile(accessLog));
     int threadCount =
-        first.http().threads() > 0
-            ? first.http().threads()
-            : Runtime.getRuntime().availableProcessors();
+        first.http().selectThreadCount(Runtime.getRuntime().availableProcessors(), heap.bytes());
     httpLoops = registerLoops(EventLoops.createGroup("http", threadCount));
     reloader = resources.push(new SettingsReloader(new ReloadTarget()));
   }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settings of the client port.
  *
- * @param threads the number of event loops; 0 selects one per processor
+ * @param threads the number of event loops; 0 selects one per processor, up to one per 16 MiB of heap
  * @param maxConnections open connections above which a new one replaces an idle one, or gets 503; 0
  *     selects one per 256 KiB of heap, up to 65,536
  * @param clientTimeout how long a client may take to send a request head or the next 16 KiB of a
@@ -28,6 +28,9 @@ public record HttpConfig(
     @Nullable Path certificateFile,
     @Nullable Path keyFile,
     @Nullable Path accessLog) {
+  /** A loop's buffers and the large value that it may be copying are in no share of the heap. */
+  private static final long HEAP_BYTES_PER_THREAD = 16 << 20;
+
   public HttpConfig {
     ConfigException.requireRange(threads, 0, 1_024, "threads");
     ConfigException.requireRange(maxConnections, 0, 1 << 24, "max_connections");
@@ -41,5 +44,10 @@ public record HttpConfig(
         "certificate_file and key_file must be set together");
     ConfigException.require(
         tls || certificateFile == null, "tls", "cannot be false when certificate_file is set");
+  }
+
+  /** Returns {@code threads}, or its default for a process with a heap of {@code heapBytes}. */
+  public int selectThreadCount(int processorCount, long heapBytes) {
+    return threads > 0 ? threads : Math.clamp(heapBytes / HEAP_BYTES_PER_THREAD, 1, processorCount);
   }
 }
