@@ -181,16 +181,21 @@ class PostgresLossIT {
       promoteInPlace(server);
       cluster.nodes().getControl().resumeNode(ORIGIN);
 
-      await()
-          .atMost(PostgresCluster.TIMEOUT)
-          .until(
-              () ->
-                  cluster.readKey(KEY).body().equals(PostgresCluster.formatItem(1, "old"))
-                      || cluster
-                          .nodes()
-                          .getAdmin(cluster.nodes().getOrigin(0), "/status")
-                          .body()
-                          .contains("accept-loss"));
+      String restoredBody = PostgresCluster.formatItem(1, "old");
+      String lastBody =
+          await()
+              .atMost(PostgresCluster.TIMEOUT)
+              .until(
+                  () -> cluster.readKey(KEY).body(),
+                  body ->
+                      body.equals(restoredBody)
+                          || cluster
+                              .nodes()
+                              .getAdmin(cluster.nodes().getOrigin(0), "/status")
+                              .body()
+                              .contains("accept-loss"));
+      // A later 503 alone could be that of a lease that lapsed on a busy host.
+      assertThat(lastBody).isNotEqualTo(restoredBody);
       cluster.assertRefusedAfterLease(KEY);
     }
   }
