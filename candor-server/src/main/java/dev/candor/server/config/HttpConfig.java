@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settings of the client port.
  *
- * @param threads the number of event loops; 0 selects one per processor, up to one per 16 MiB of heap
+ * @param threads the number of event loops; 0 selects one per processor, up to one per 16 MiB of
+ *     heap
  * @param maxConnections open connections above which a new one replaces an idle one, or gets 503; 0
  *     selects one per 256 KiB of heap, up to 65,536
  * @param clientTimeout how long a client may take to send a request head or the next 16 KiB of a
