@@ -17,22 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces Lamport's rule: a write waits until this shard's clock has reached each of its
- * dependencies. A client's header alone never moves the clock. If a dependency is more than one
- * interval ahead, its shard is asked, and the clock jumps to the tick that the shard reports.
- *
- * <p>Reports alone leave the clock one delay behind the leading shard's, and every version that
- * arrives by a faster path would wait. A dependency that its shard has confirmed therefore counts
- * with the time since its arrival (journal/write-latency.md). That is a lower bound of the other
- * clock, so shards cannot drive each other's ticks up, unless clients name ticks before they are
- * sealed.
+ * dependencies. A client's header never moves the clock. If a dependency is more than one interval
+ * ahead, its shard is asked, and the clock jumps to the tick that the shard reports.
  */
 final class DependencyChecker {
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_WAITER_COUNT = 16_384;
-
-  /** Limits what a header can add to a reported tick, however slow the report was. */
-  private static final long MAX_DELAY_MILLIS = 250;
 
   private record Waiter(
       Version highest, long arrivalNanos, Consumer<WriteResult.@Nullable Cause> callback) {}
@@ -50,11 +41,6 @@ final class DependencyChecker {
   /** Before this time the shard had acknowledged no write above this clock. */
   private final long[] stampNanosByShard;
 
-  /** A dependency that was ahead of the clock at {@link #leadNanos}, until its shard answers. */
-  private @Nullable Version leadingDependency;
-
-  private long leadNanos = Stamps.NONE;
-
   DependencyChecker(Topology topology, Network network, TickClock clock) {
     this.topology = topology;
     this.network = network;
@@ -62,19 +48,6 @@ final class DependencyChecker {
     queryNanosByShard = new long[topology.shardCount()];
     Arrays.fill(queryNanosByShard, Stamps.NONE);
     stampNanosByShard = queryNanosByShard.clone();
-  }
-
-  /** Queries the shard of a dependency that is ahead of the clock, unless a query is running. */
-  void probeLead(List<Version> after, long nowNanos) {
-    for (Version version : after) {
-      if (version.tick() > clock.getTick(nowNanos)
-          && nowNanos - leadNanos
-              >= (leadingDependency == null ? QUERY_INTERVAL_NANOS : TIMEOUT_NANOS)) {
-        leadingDependency = version;
-        leadNanos = nowNanos;
-        sendQuery(version.shard(), nowNanos);
-      }
-    }
   }
 
   /** Calls back with null once every later commit has a tick at or above all of {@code after}. */
@@ -109,19 +82,6 @@ final class DependencyChecker {
     if (report.queryNanos() <= nowNanos) {
       long stampNanos = Stamps.translate(report.queryNanos(), report.stampOffsetNanos());
       stampNanosByShard[report.shard()] = Math.max(stampNanosByShard[report.shard()], stampNanos);
-    }
-    Version lead = leadingDependency;
-    if (lead != null && lead.shard() == report.shard() && report.queryNanos() == leadNanos) {
-      leadingDependency = null;
-      long roundTripMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - leadNanos);
-      if (lead.tick() <= report.sealedTick()) {
-        // The second bound holds for a client that names a tick before it is sealed.
-        clock.advanceTo(
-            Math.min(
-                lead.tick() + roundTripMillis,
-                report.sealedTick() + Math.min(roundTripMillis / 2, MAX_DELAY_MILLIS)),
-            nowNanos);
-      }
     }
   }
 
@@ -171,15 +131,11 @@ final class DependencyChecker {
     } else {
       waiters.add(waiter);
       if (nowNanos - queryNanosByShard[shard] >= QUERY_INTERVAL_NANOS) {
-        sendQuery(shard, nowNanos);
+        queryNanosByShard[shard] = nowNanos;
+        for (Address replica : topology.origins().get(shard)) {
+          network.send(replica, new OriginMessage.TickQuery(nowNanos));
+        }
       }
-    }
-  }
-
-  private void sendQuery(int shard, long nowNanos) {
-    queryNanosByShard[shard] = nowNanos;
-    for (Address replica : topology.origins().get(shard)) {
-      network.send(replica, new OriginMessage.TickQuery(nowNanos));
     }
   }
 }

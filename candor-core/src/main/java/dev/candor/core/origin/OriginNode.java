@@ -58,6 +58,7 @@ public final class OriginNode implements StateMachine {
   private final CollectionAgreement routeCollections;
   private final ShardSurvey survey;
   private final HistoryConfirmation confirmation;
+  private final ClockAligner clockAligner;
   private @Nullable Leadership leadership;
   private LongSupplier acceptedLossIds = () -> 0;
   private IntPredicate isWitness = _ -> true;
@@ -104,6 +105,7 @@ public final class OriginNode implements StateMachine {
     leaders = new LeaderDirectory(self.address(), context);
     startupWait = new StartupWait(context, settings.minStartupWaitNanos());
     leaderProbe = new ServingLeaderProbe(self.address(), context);
+    clockAligner = new ClockAligner(context);
     survey = new ShardSurvey(context);
     confirmation = new HistoryConfirmation(survey, startupWait, settings.minStartupWaitNanos());
     fillService =
@@ -115,6 +117,7 @@ public final class OriginNode implements StateMachine {
   public void startLeading(Storage storage, StampAuthority authority) {
     stopLeading();
     routeCollections.forgetConfirmations();
+    clockAligner.clearMeasurements();
     leadership =
         new Leadership(
             context,
@@ -460,6 +463,7 @@ public final class OriginNode implements StateMachine {
       }
       if (sequencer != null) {
         sequencer.getDependencies().onReport(report, nowNanos);
+        clockAligner.onTickReport(report, nowNanos);
       }
     } else if (message instanceof OriginMessage.PositionReport report
         && report.shard() < context.topology().shardCount()) {
@@ -468,9 +472,13 @@ public final class OriginNode implements StateMachine {
         sealedShard.onSeenPosition(sender, report.position(), 0, nowNanos);
       } else {
         leaders.onReport(sender, report, peerChains.findChain(report));
-        if (!peerChains.tryAdvance(report)
-            && context.topology().origins().get(report.shard()).contains(sender.address())) {
+        boolean isFromLeader =
+            context.topology().origins().get(report.shard()).contains(sender.address());
+        if (!peerChains.tryAdvance(report) && isFromLeader) {
           context.network().send(sender.address(), new OriginMessage.ChainQuery());
+        }
+        if (sequencer != null && isFromLeader) {
+          clockAligner.onPositionReport(sender.address(), report, nowNanos);
         }
       }
     } else if (message instanceof OriginMessage.SurveyQuery query

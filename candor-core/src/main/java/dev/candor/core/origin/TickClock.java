@@ -110,7 +110,7 @@ final class TickClock {
     return baseNanos + (nextTick - baseTick) * NANOS_PER_TICK;
   }
 
-  /** Jumps to {@code tick} if it is ahead. A client alone must not determine it. */
+  /** Jumps to {@code tick} if it is ahead. No client input may determine it. */
   void advanceTo(long tick, long nowNanos) {
     addUncountedTime();
     long jump = tick - baseTick - Math.max(0, nowNanos - baseNanos) / NANOS_PER_TICK;

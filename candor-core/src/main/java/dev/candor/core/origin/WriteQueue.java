@@ -76,7 +76,6 @@ final class WriteQueue {
       queue.refuseWrite(write, WriteResult.Cause.OVERLOADED);
       return;
     }
-    dependencies.probeLead(request.after(), nowNanos);
     // A dependency on the next tick waits in the queue, so later writes cannot overtake it.
     if (!write.dependsOnTickAbove(clock.getNextTick(nowNanos))) {
       queue.writes.add(write);
