@@ -43,7 +43,8 @@ A dependency that arrives by a faster path then waits, and so does every write t
 | Add half the round trip to every report | An asymmetric cycle of shards would drive the ticks up without end |
 | Share the lead over the wall clock | So would skewed wall clocks |
 | Trust a dependency within a bound | A client could move the clock, and an unknown version would be accepted |
-| Once its shard confirms a dependency, count it with the time since its arrival; chosen | For a real version that is a lower bound of the other clock. A client that predicts a tick gains at most half a round trip over the report, and 250 ms |
+| Once its shard confirms a dependency, count it with the time since its arrival | Used at first. A client that predicts ticks could repeat its gain of half a round trip without end |
+| Add half the round trip once for each epoch of the other shard; chosen | [No request has a part in it](bugs/predicted-ticks-speed-up-the-clocks.md). That page has its figures; those below are of the previous row |
 
 | Three single copies in three regions, 500 writes a second each; one run each | p50, ms | p90 | p99 |
 | --- | --- | --- | --- |
@@ -106,7 +107,7 @@ Ratis's signal to its updater could also be lost, which would cost 100 ms; `Work
 | --- | --- |
 | A log task runs inline after a failed one | `InlineLogQueueTest.noTaskRunsAfterAFailedOne` |
 | The worker resumes during an inline task | `InlineLogQueueTest.workerWaitsForAnInlineTask` |
-| An unconfirmed dependency moves the clock; only the round trip bounds the jump | One case each of `DependencyCheckerTest.confirmedDependencyRemovesTheLagOfTheClock` |
+| The clock is corrected at every report, instead of once for each epoch | `ClockAlignerTest.predictedTicksDoNotAdvanceTheFastestClockOnAnAsymmetricRing` |
 | A record's last zeros are not written beyond the file's end | `SingleCopyCrashTest.commitsThatEndInZerosAreReplayed`, once that record was the log's last |
 
 No test fails a write exactly inside a record's last zeros, which is why those are not written over the extension.
