@@ -180,6 +180,9 @@ public final class SlotLog {
     records.setOlder(address, isHeld ? records.getOlder(held) : held);
     if (!stream.mayHaveChanged(fill.keyId(), validThrough)) {
       openRecord(address);
+    } else if (source == SlotLogs.PUSH_SOURCE || source == SlotLogs.LEADER_SOURCE) {
+      // Snapshots need the ticks before the overtaking delta (journal/bugs/overtaken-pushes.md).
+      records.setValidity(address, stream.findUnchangedThrough(fill.keyId(), validThrough), false);
     }
     if (successor != NONE) {
       markReplaced(address, 0, nowNanos);

@@ -70,6 +70,22 @@ final class ReceiptGroups {
 
   /** Returns false only if no grouped receipt after {@code tick} names {@code keyId}. */
   boolean mayContain(int keyId, long tick) {
+    return findChangedIndex(keyId, tick) >= 0;
+  }
+
+  /** As {@link RecentDeltas.Logs#findUnchangedThrough}, for the grouped receipts. */
+  long findUnchangedThrough(int keyId, long tick) {
+    int index = findChangedIndex(keyId, tick);
+    if (index < 0) {
+      return getLastTick();
+    }
+    Group group = groups.get(index);
+    long fromTick = index == 0 ? tick : Math.max(tick, groups.get(index - 1).lastTick - 1);
+    return logs.findUnchangedThrough(group.lastAddress, group.lastTick, keyId, fromTick);
+  }
+
+  /** Returns the first group that may name {@code keyId} after {@code tick}, or -1. */
+  private int findChangedIndex(int keyId, long tick) {
     for (int index = 0; index < groups.size(); index++) {
       Group group = groups.get(index);
       if (group.lastTick <= tick) {
@@ -78,10 +94,10 @@ final class ReceiptGroups {
       if (index == 0
           ? logs.mayContain(group.lastAddress, group.lastTick, keyId, tick)
           : mayContain(groups.get(index - 1), group, keyId, tick)) {
-        return true;
+        return index;
       }
     }
-    return false;
+    return -1;
   }
 
   private boolean mayContain(Group previous, Group group, int keyId, long tick) {

@@ -47,6 +47,27 @@ final class RecentDeltas {
       }
       return false;
     }
+
+    /**
+     * Searches as {@link #mayContain} does. Returns the tick before the first receipt after {@code
+     * tick} that names {@code keyId}, or else {@code lastTick}, and at least {@code tick}.
+     */
+    long findUnchangedThrough(long lastAddress, long lastTick, int keyId, long tick) {
+      long throughTick = lastTick;
+      for (long address = lastAddress, receiptTick = lastTick; receiptTick > tick; ) {
+        searchedCount++;
+        ReceiptLog.Receipt receipt = findReceipt(address);
+        if (receipt == null) {
+          return tick;
+        }
+        if (receipt.contains(keyId)) {
+          throughTick = Math.min(receipt.getPreviousTick(), receiptTick - 1);
+        }
+        address = receipt.getPreviousAddress();
+        receiptTick = receipt.getPreviousTick();
+      }
+      return Math.max(tick, throughTick);
+    }
   }
 
   /** A row beyond a gap, whose IDs are parsed at the first lookup. */
@@ -164,6 +185,20 @@ final class RecentDeltas {
       }
     }
     return false;
+  }
+
+  /** As {@link ShardStream#findUnchangedThrough}. A delta beyond a gap proves no tick. */
+  long findUnchangedThrough(int keyId, long tick) {
+    if (tick < forgottenThrough) {
+      return tick;
+    }
+    if (groups == null || tick >= groups.getLastTick()) {
+      return logs.findUnchangedThrough(lastAddress, lastTick, keyId, tick);
+    }
+    long groupedTick = groups.findUnchangedThrough(keyId, tick);
+    return groupedTick < groups.getLastTick()
+        ? groupedTick
+        : logs.findUnchangedThrough(lastAddress, lastTick, keyId, groupedTick - 1);
   }
 
   private boolean mayHaveChangedInOrder(int keyId, long tick) {

@@ -181,6 +181,17 @@ public final class ShardStream {
     return tick < filters.getFilteredTick(shard) || recentDeltas.mayHaveChanged(keyId, tick);
   }
 
+  /**
+   * Returns the highest tick, from {@code tick} on, through which the received deltas prove that
+   * {@code keyId} has not changed after {@code tick}. It revokes the shard's filter.
+   */
+  public long findUnchangedThrough(int keyId, long tick) {
+    revokeFilter();
+    return tick < filters.getFilteredTick(shard)
+        ? tick
+        : recentDeltas.findUnchangedThrough(keyId, tick);
+  }
+
   /** Requires whole rows from now on, against which a fill can be checked. Thread-safe. */
   public void revokeFilter() {
     filters.revoke(shard, receivedTick);

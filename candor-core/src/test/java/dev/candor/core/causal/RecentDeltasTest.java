@@ -98,6 +98,18 @@ class RecentDeltasTest {
   }
 
   @Test
+  void noTickIsProvenUnchangedAcrossMissedTicks() {
+    RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
+    deltas.addInOrder(100, null, new int[0], 0, 0, 0);
+    deltas.forgetThrough(200);
+    deltas.addInOrder(210, null, new int[0], 0, 0, 0);
+    deltas.addInOrder(220, null, new int[] {1}, 1, 0, 0);
+
+    assertThat(deltas.findUnchangedThrough(1, 100)).isEqualTo(100);
+    assertThat(deltas.findUnchangedThrough(1, 200)).isEqualTo(210);
+  }
+
+  @Test
   void keyOfADroppedOutOfOrderDeltaMayHaveChanged() {
     RecentDeltas deltas = new RecentDeltas(new RecentDeltas.Logs());
     for (int tick = 10; tick < 10_000; tick++) {
@@ -162,6 +174,9 @@ class RecentDeltasTest {
     }
 
     assertThat(logs.searchedCount / lookupCount).isLessThan(40);
+    logs.searchedCount = 0;
+    assertThat(deltas.findUnchangedThrough(keyId, tick)).isEqualTo(hasChanged ? tick : 1_000);
+    assertThat(logs.searchedCount).isLessThan(40);
   }
 
   @Test
@@ -184,6 +199,17 @@ class RecentDeltasTest {
         new Delta(0, new Lineage(1, 1, 0), tick - 1, tick, keyIds, Dependencies.NONE, 0));
   }
 
+  private static long computeUnchangedThrough(List<Receipt> receipts, int keyId, long tick) {
+    long previousTick = tick;
+    for (Receipt receipt : receipts) {
+      if (receipt.tick > tick && receipt.keyIds.contains(keyId)) {
+        return Math.min(previousTick, receipt.tick - 1);
+      }
+      previousTick = Math.max(tick, receipt.tick);
+    }
+    return previousTick;
+  }
+
   private static void assertAnswers(
       RecentDeltas deltas, List<Receipt> receipts, long retainedNanos, SplittableRandom random) {
     assertThat(deltas.mayHaveChanged(ID_COUNT, receipts.getFirst().tick)).isTrue();
@@ -203,6 +229,9 @@ class RecentDeltasTest {
           .isIn(hasChanged, hasChanged || !isRetained);
       assertThat(deltas.getStampNanos(receipt.tick))
           .isIn(stampNanos, isRetained ? stampNanos : Stamps.NONE);
+      long unchangedTick = computeUnchangedThrough(receipts, keyId, receipt.tick);
+      assertThat(deltas.findUnchangedThrough(keyId, receipt.tick))
+          .isIn(unchangedTick, isRetained ? unchangedTick : receipt.tick);
     }
   }
 }
