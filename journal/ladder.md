@@ -172,6 +172,28 @@ Since the run with 1,337 edges, gateways merge a storm's rows for hosts with man
 **Do 191 edges on a host now serve through a storm, and if not, do 96?** The fleet is that of the first step, and grows to 14 edge hosts only for the second question.
 
 **No, and yes.** At `861b96fb`, 191 edges served 90% in storms, against 85% and 88% before, on hosts that were 67% to 87% busy. With 96, every read was served, and the steady excess p99 was 59 and 74 ms. The fleet took 28 core-hours.
+Both failed the write guard, and the denser region's storms also that for checks of records (2.9%). Times are in ms.
+
+| | One region | The same, denser |
+| --- | --- | --- |
+| Result | Passes | **Fails** |
+| Edges; on each host | 1,344; 96 | 1,337; 191 |
+| Origin hosts; replicas; sites | 8; 1; 3 | 8; 1; 3 |
+| Reads a second | 1,340 | 1,340 |
+| Commit | `861b96fb` | `861b96fb` |
+| Steady: reads served | 100%, 100% | 100%, 100% |
+| Stale window p99 | 100, 114 | 339, 204 |
+| Excess p99 | 59, 74 | **293, 169** |
+| The same for each write and edge | 36, 34 | **101, 72** |
+| Write p99 | **716, 197** | **1,730, 68** |
+| Share of a core for an edge | 2.1% | 1.5% |
+| Storms: reads served | 100% | **90%** |
+| The same without the probes' reads | 100% | 97.7% |
+| Stale window p99 | 584 | **3,012** |
+| Acknowledged: median origin host; last | 929; **1,526** | 918; **2,679** |
+| Violations of convergence | 0 | **156** |
+| Highest CPU steal | 36% | 51% |
+| Clock error on symmetric links, second steady run | 2.5 | 2.0 |
 
 ## Eight full regions
 
@@ -239,7 +261,50 @@ No other promise was violated. The median read is slower, which fits batched pol
 A storm fills the hosts at both ends, and 0.11.0 changed the fill path's controllers and the write path without a timing. **Where does a storm's CPU time go on separate machines, at an edge host and at a replicated origin host, and do cheaper storms then pass at 191 edges a host?**
 One machine shows neither the packets' cost nor the hypervisor's. Two small fleets run side by side: the region of the first step, and three origin hosts with four shards of three replicas, which feed 30 regions of two edges. The latter have the load of three of Rosk's 45 origin hosts.
 
+**They pass.** The four fleets took 167 core-hours. No run gave a wrong answer. These are all the runs of the region before the [alternating ones](../docs/performance.md#one-region-and-four-replicated-shards). Only the first two shared their machines, and all but the second had a profiler on one or two edge hosts. Times are p99 in ms.
+
+| Commit | Steady: served | Excess | Write | Storms: served | Window | Highest steal of a host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.11.0 | 85%, 99.9% | Not measurable, 593 | 77, 71 | 55% | 3,253 | 40% |
+| 0.10.0 | 100%, 100%, with 132 violations in the first | 646, 553 | 48, 58 | 48% | 3,622 | 24% |
+| `bd2de2ba`: [filters](storm-filters.md) in storms | 99.3%, 100% | 1,168, 692 | 118, 72 | 99.9% | 1,040 | 33% |
+| `0d8f2e1d`: also in the steady stream | 100%, 100% | 60, 62 | 35, 26 | 100% | 119 | 9% |
+
+In the profile of 0.11.0, no method had over 4% of an edge host's time. The cost was spread over each row's decoding, logs and copies, TLS and the collector, and steady load already took half of the cores. Only sending a leaf less could remove it.
+
+The runs also showed two regressions of 0.11.0 in [write latency](write-latency.md), a [port collision](bugs/outgoing-connection-takes-a-reserved-port.md), a [slow host's start](bugs/slow-host-ended-a-fleets-start.md), and [snapshots that time out](bugs/overtaken-pushes.md) behind a detour.
+That detour existed because only the links to the origins' site had a delay, so the stale windows of the 30 small regions are too short, and are not published.
+
+**What went wrong in the method.** Two attempts at the replicated fleet lost their storms: a host of one core never started, and an edge that outlived its run correctly made the next run's empty origins refuse. The last storm of 0.10.0 was lost because we ended its edge hosts too early.
+
+### Where the time goes, at 1,337 edges with filters
+
+From the second run of `ca206fc6`, which passed every guard. Times are in ms, with a clock error of 1.5 ms on symmetric links. The shares are from `/proc/stat`, while probes were written.
+
+| Phase | Limit, and how it is counted | 50% done | 90% done | Last | Share of the machines' time | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start, until an edge serves | 9,600: 191 edges at 20 a second, without touching 16 GiB | 36,045 | 41,091 | 45,253 | Not measured | The last edges that each host starts. A machine's first start takes 70 to 95 s, mostly to touch the heap |
+| Invalidation, median write | 30: the mean one-way delay of the two sites of origins | 56 | 64 | 73 | Edge hosts: 21% to 33% user, 9% to 14% kernel, no disk, under 5% steal, 52% to 69% idle until the next push | Pushes inside a host are 38 ms apart |
+| Invalidation, p99 write | 46.5: the one-way delay of the farther site | 91 | 100 | 111 | The same | The same |
+| Storm, until an origin host has acknowledged all | 900: the time over which the keys are offered | 913 | 941 | 956 | Origin hosts: 44% to 55% user, 18% to 21% kernel, 4% to 6% disk, under 2% steal, 20% to 32% idle | The busiest host |
+| Storm, until an edge has applied all | 946: that, plus the delay | 1,012 | 1,039 | 1,101 | Edge hosts: 24% to 42% user, 13% to 23% kernel, under 4% steal, 31% to 61% idle | The busiest host |
+
+| Request, in steady load | Limit | Median | p99 |
+| --- | --- | --- | --- |
+| Write | Half a tick and a sync: 6 | 9.5 | 18 |
+| Hit | No network | 1.1 | 5.9 |
+| Read of a key that the region read recently | One round trip in the site: 2 | 11 | 131: the value was not pushed |
+| Other miss, less its round trip to the origin | 2 | 6.7 | 33 |
+
+A storm is now within 1.2 times its limit, on hosts with little steal. **What stands in the way:**
+
+1. **An origin host that loses CPU time.** With 32% steal on one host, the last acknowledgement took 2.2 s. A key still [costs 26 us](storm-at-an-origin.md).
+2. **A paused host.** The others' polled edges timed out on two to five shards for 5.4 s. That fits the wait for a paused owner's versions, but was not reproduced.
+3. **Edges with large, busy caches get no filter.** These edges had one read a second each.
+
 ## The full-size plan, rehearsed
 
 The full size costs 34 core-hours a minute, so its commands must work at the first attempt. **Does `candor-bench/fleet/full-size` run its whole plan unattended: at the real density in one region, and on the real number of machines?**
-The first part uses the two small fleets above. The second needs 256 machines on eight sites, of one core each.
+The region ran all six steps unattended, in 6 minutes after a start of 95 s. Its edge hosts touched their heaps while the origins started and preloaded.
+The second part was not run: 256 machines of one core would have used the rest of the budget, and such machines had twice failed to start in time. The collector has run with 158 machines.
+At these durations, the full size needs about 11 minutes with the machines' own start, or 375 core-hours.
