@@ -132,3 +132,8 @@ The changed cases of `SingleCopyCrashTest` and `DamagedStoreTest` are as strict 
 
 A leader whose sync never returns is replaced, but had not exited 40 s after SIGTERM. Neither had one of 0.11.0.
 Not tried: a disk that reorders sectors within one sync, a disk that is really full, five replicas, and a change of replicas during these faults.
+
+## The reference, with clocks aligned once an epoch
+
+Twelve edges and six replicated shards ran on an idle 32-core machine, with 300,000 keys, 24,000 reads a second, 25 s of warm-up and 8 s of measurement. In three alternating runs, the write p99 was 28, 20 and 23 ms for 0.10.0, and 24, 18 and 18 ms at `f47fb25a`.
+With 15 s of warm-up, 0.11.0 had 68, 65 and 65 ms, beside 41, 32 and 28 for 0.10.0.

@@ -19,3 +19,5 @@ So edges now prove a real skew more often. That is a cost of the [margin of 2 ms
 A model that wrote none of this found the split less strict, since it no longer demands zero refusals beside dependencies. That demand therefore stays, with its seed, as the expected failure `unmeasuredSkewBesideDependenciesRefusesNoSnapshot`. Counting fewer rounds would trade those refusals for inverted snapshots.
 
 **Independent test.** A model that wrote none of the change read it. Every check of wrong answers remains. The check of availability is weaker: at 20 ms with dependencies, it now limits the served count instead of allowing no refusal. The manual permits `clock_skew` there, but the rise of refusals since 0.10.0 is still unexplained.
+
+**Later.** Another change of the schedule made seed 9 pass, while 5 of the seeds 1 to 32 had refusals. The expected failure now demands no refusal for all 32, which includes its former case. No second model has read that.

@@ -121,8 +121,11 @@ class CommitOrderTest {
           "Dependencies that contradict the clocks make an edge refuse (journal/bugs/skew-test-passed-by-its-seed.md)",
       withExceptions = AssertionError.class)
   void unmeasuredSkewBesideDependenciesRefusesNoSnapshot() {
-    runWorkload(9, 1, 30, 20, 0);
-    assertThat(refusedCount).isZero();
+    for (long seed = 1; seed <= 32; seed++) {
+      CommitOrderTest run = new CommitOrderTest();
+      run.runWorkload(seed, 1, 30, 20, 0);
+      assertThat(run.refusedCount).as("refusals with seed %d", seed).isZero();
+    }
   }
 
   /** Only a declared dependency can prove so small a skew, and then the edge must refuse. */
