@@ -550,7 +550,8 @@ final class RaftReplica implements AutoCloseable {
               request, proposal.applied, () -> getLeadingTerm() == proposal.fragment.term());
       gate.rememberBounds(stateMachine.getSyncedBounds());
       return proposal.applied.getNow(false);
-    } catch (IOException e) {
+    } catch (IOException | IllegalStateException e) {
+      // Ratis closes its log if an entry cannot be applied, and then throws on each access.
       LOGGER.warn("A commit was not replicated: {}", e.toString());
     }
     return false;
